@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs"
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
 )
 
 var escapePattern = regexp.MustCompile(`%[[:xdigit:]]{2}`)
@@ -52,7 +52,7 @@ func splitDataSourceName(dataSourceName string) (name string, parameters url.Val
 	return decodeURIComponent(name), parseURIQuery(query), nil
 }
 
-func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, uri string, err error) {
+func parseDataSourceName(dataSourceName string) (request engine.OpenRequest, uri string, err error) {
 	name, parameters, err := splitDataSourceName(dataSourceName)
 	if err != nil {
 		return request, "", err
@@ -70,7 +70,7 @@ func parseDataSourceName(dataSourceName string) (request sqlitevfs.OpenRequest, 
 	parameters.Set("vfs", "picket")
 	// The VFS shares no cache either way, but a shared open would hold a global mutex of SQLite.
 	parameters.Set("cache", "private")
-	request = sqlitevfs.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc", IsReadOnly: mode == "ro"}
+	request = engine.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc", IsReadOnly: mode == "ro"}
 	// SQLite does not decode '+' as a space.
 	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
-	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs"
 )
 
 // Owner is the process that holds the lease of a database.
@@ -27,7 +27,7 @@ func GetOwner(ctx context.Context, dataSourceName string) (*Owner, error) {
 	request, _, err := parseDataSourceName(dataSourceName)
 	var locked *quorum.LockedError
 	if err == nil {
-		locked, err = sqlitevfs.FindOwner(ctx, request)
+		locked, err = engine.FindOwner(ctx, request)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("picket: get the owner of %q: %w", dataSourceName, err)
@@ -50,9 +50,9 @@ func (e *LockedError) Error() string { return e.cause.Error() }
 // Unwrap returns the error with the result code.
 func (e *LockedError) Unwrap() error { return e.cause }
 
-// convertOpenError adds the result code and the owner to an error of sqlitevfs.Acquire.
+// convertOpenError adds the result code and the owner to an error of engine.Acquire.
 func convertOpenError(err error) error {
-	err = addResultCode(err, sqlitevfs.GetOpenResultCode(err))
+	err = addResultCode(err, engine.GetOpenResultCode(err))
 	if locked, hasOwner := errors.AsType[*quorum.LockedError](err); hasOwner {
 		return &LockedError{convertOwner(locked), err}
 	}

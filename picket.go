@@ -26,7 +26,7 @@ import (
 
 	"github.com/mattn/go-sqlite3"
 
-	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs"
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
 
@@ -40,7 +40,7 @@ func init() {
 // GetLastError returns the cause of the most recent I/O error of any database
 // in the process, or nil. Statements return a plain sqlite3.Error.
 func GetLastError() error {
-	return sqlitevfs.GetLastError()
+	return engine.GetLastError()
 }
 
 // Driver opens Picket databases. Register another one to set extensions or a connect hook.
@@ -68,7 +68,7 @@ func (d *Driver) OpenConnector(dataSourceName string) (driver.Connector, error) 
 
 type connector struct {
 	driver  *Driver
-	request sqlitevfs.OpenRequest
+	request engine.OpenRequest
 	uri     string
 }
 
@@ -76,7 +76,7 @@ func (c *connector) Driver() driver.Driver { return c.driver }
 
 // Connect takes the lease before SQLite opens the file, so that ctx applies and the error has its cause.
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
-	database, err := sqlitevfs.Acquire(ctx, c.request)
+	database, err := engine.Acquire(ctx, c.request)
 	if err != nil {
 		return nil, convertOpenError(err)
 	}
@@ -107,7 +107,7 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 }
 
 // openConnection takes over the reference to database.
-func (c *connector) openConnection(database *sqlitevfs.Database) (driver.Conn, error) {
+func (c *connector) openConnection(database *engine.Database) (driver.Conn, error) {
 	connection, handle, err := linked.OpenConnection(&c.driver.SQLite, c.uri)
 	if err != nil {
 		if sqliteError, isSQLite := errors.AsType[sqlite3.Error](err); isSQLite && sqliteError.Code == sqlite3.ErrIoErr {
@@ -130,8 +130,8 @@ func addResultCode(cause error, extendedCode int) error {
 // repeats one whose outcome is unknown.
 type Conn struct {
 	*sqlite3.SQLiteConn
-	handle   linked.Handle       // Zero after Close.
-	database *sqlitevfs.Database // Nil after Close.
+	handle   linked.Handle    // Zero after Close.
+	database *engine.Database // Nil after Close.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
 	// hasFailedTransaction lasts from the failure of an outermost RELEASE or of a batch to the end of the transaction that it leaves.
@@ -157,7 +157,7 @@ func (c *Conn) IsValid() bool {
 	if c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit(); c.hasFailedTransaction {
 		return false
 	}
-	if failureCount := sqlitevfs.GetFailureCount(); failureCount != c.checkedFailureCount {
+	if failureCount := engine.GetFailureCount(); failureCount != c.checkedFailureCount {
 		if _, err := c.Exec("PRAGMA main.picket_check_connection", nil); err != nil {
 			return false
 		}

@@ -11,13 +11,14 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs" // Also defines what extension.c calls.
 	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
 )
 
 // The host does not use this Go runtime, so the extension may tune it.
 func init() {
-	heapgoal.Follow(sqlitevfs.GetHeapGoal)
+	heapgoal.Follow(engine.GetHeapGoal)
 	// The runtime would end the process after a write to a closed stderr. signals.c keeps the host's action.
 	signal.Ignore(syscall.SIGPIPE)
 	go sqlitevfs.ServeHandoffs()

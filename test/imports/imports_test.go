@@ -15,9 +15,9 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/panics", "platform/paths", "platform/release", "platform/prefetch", "platform/sysmemory", "client/spillfile", "client/timing"},
+	{"platform/blocking", "platform/channels", "platform/clock", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/panics", "platform/paths", "platform/release", "platform/prefetch", "platform/sysmemory", "client/engineabi", "client/spillfile", "client/timing"},
 	{"protocol/servertiming", "platform/disk", "platform/dutycycle", "protocol/placement", "admin/sqlitefile", "backup/bucket"},
-	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/btree", "protocol/wire", "node/wal"},
+	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/btree", "client/pagestore", "protocol/wire", "node/wal"},
 	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},
 	{"node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
@@ -27,8 +27,9 @@ var layers = [][]string{
 	{"admin/deployment", "client/quorum", "admin/status"},
 	{"node"},
 	{"admin/localcluster", "admin/top", "platform/metrics", "monitor", "client/volume"},
-	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/sqlitevfs"},
-	{"monitor/daemon", "client/sqlitevfs/linked"},
+	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/engine"},
+	{"monitor/daemon", "client/sqlitevfs"},
+	{"client/sqlitevfs/linked"},
 	{"admin/bench", "backup"},
 }
 

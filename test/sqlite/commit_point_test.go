@@ -21,7 +21,7 @@ func TestEndOfSpilledJournalNeedsNoSpace(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage, harness.Patch{
-		Path: "internal/client/sqlitevfs/spill_callbacks.go", Function: "writeSpill", Statement: "if r.call.size < 100_000 { return spillfile.ErrCorrupt }",
+		Path: "internal/client/engine/spill.go", Function: "writeSpill", Statement: "if len(c.Payload) < 100_000 { return spillfile.ErrCorrupt }",
 	})
 	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: "orders", ProgramPath: programPath})
 	client.MustExecute("PRAGMA journal_mode=PERSIST", createItems, insertItems("item", 700, 3500))

@@ -13,12 +13,13 @@ import (
 
 func TestWriteTakesOneHandoffAndReadTakesNone(t *testing.T) {
 	t.Parallel()
-	const directory = "internal/client/sqlitevfs/"
+	const directory = "internal/client/"
 	cluster := startCluster(t)
 	extensionPath := harness.BuildPatchedExtension(t,
-		harness.Patch{Path: directory + "handoff.go", Function: "serveRequest", Statement: "handoffCount.Add(1)", Declarations: "var handoffCount atomic.Int64"},
-		harness.Patch{Path: directory + "file.go", Function: "runPragma",
-			Statement: `if name == "picket_handoff_count" { return fmt.Sprint(handoffCount.Load()), nil }`})
+		harness.Patch{Path: directory + "sqlitevfs/handoff.go", Function: "serveRequest", Statement: "engine.HandoffCount.Add(1)"},
+		harness.Patch{Path: directory + "engine/injected.go", Declarations: `package engine; import "sync/atomic"; var HandoffCount atomic.Int64`},
+		harness.Patch{Path: directory + "engine/file.go", Function: "runPragma",
+			Statement: `if name == "picket_handoff_count" { return fmt.Sprint(HandoffCount.Load()), nil }`})
 	for database, arguments := range map[string][2]string{
 		"rollback":      {"1", "PRAGMA journal_mode=DELETE"},
 		"rollback-pool": {"2", "PRAGMA journal_mode=DELETE"},

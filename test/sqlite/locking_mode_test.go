@@ -142,7 +142,7 @@ func TestHandoverFailsNoTransactionAfterItsFirstRead(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage,
-		harness.Patch{Path: "internal/client/sqlitevfs/handover.go", Function: "awaitHandover", Statement: "if true { return }"},
+		harness.Patch{Path: "internal/client/engine/handover.go", Function: "awaitHandover", Statement: "if true { return }"},
 		harness.Patch{Path: "internal/client/volume/handover.go", Function: "HandOver", Statement: `awaitTransaction()`,
 			Declarations: `var IsAccepting = make(chan struct{})
 			func AwaitAttempt() error {
@@ -161,7 +161,7 @@ func TestHandoverFailsNoTransactionAfterItsFirstRead(t *testing.T) {
 				defer cancel()
 				<-ctx.Done()
 			}`},
-		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
+		harness.Patch{Path: "internal/client/engine/file.go", Function: "runPragma",
 			Statement: `if name == "picket_await_attempt" { return "", volume.AwaitAttempt() }`})
 	runConcurrently(t, journalModes, func(t *testing.T, journalMode string) {
 		owner := executor(cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: journalMode, ProgramPath: programPath}).Execute)

@@ -15,14 +15,14 @@ import (
 
 // transientFailurePatches add PRAGMA picket_fail_N. A request is a check of the lease, which each call that reaches Go makes.
 var transientFailurePatches = []harness.Patch{
-	{Path: "internal/client/sqlitevfs/shared.go", Function: "publishState", Statement: "defer func() { f.state.needs_go = true }()"},
+	{Path: "internal/client/engine/file.go", Function: "publishState", Statement: "defer func() { f.state.NeedsEngine = true }()"},
 	{
-		Path: "internal/client/sqlitevfs/database.go", Function: "CheckLease",
+		Path: "internal/client/engine/database.go", Function: "CheckLease",
 		Statement:    "if remainingRequestCount--; remainingRequestCount == 0 { injectedCount = 1; return quorum.ErrUnavailable }",
 		Declarations: "var remainingRequestCount, injectedCount int",
 	},
 	{
-		Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
+		Path: "internal/client/engine/file.go", Function: "runPragma",
 		Statement: `if _, err := fmt.Sscanf(name, "picket_fail_%d", &remainingRequestCount); err == nil { defer func() { injectedCount = 0 }(); return fmt.Sprint(injectedCount), nil }`,
 	},
 }
@@ -98,7 +98,7 @@ func TestSpillInNestedStatementSplitsNoTransaction(t *testing.T) {
 	cluster := startCluster(t)
 	const checkLease = "if err := f.database.CheckLease(); err != nil { return err }"
 	extensionPath := harness.BuildPatchedExtension(t, append(slices.Clone(transientFailurePatches),
-		harness.Patch{Path: "internal/client/sqlitevfs/queue.go", Function: "drainQueue", Statement: checkLease})...)
+		harness.Patch{Path: "internal/client/engine/queue.go", Function: "drainQueue", Statement: checkLease})...)
 	programPath := compileC(t, getSourcePath("test/sqlite/testdata/nested_failure.c"))
 	prefix := "BEGIN;" + insertItems("item", 100, 600) + "; PRAGMA cache_size=1; SAVEPOINT batch; CREATE TABLE entry(value); ROLLBACK TO batch"
 	runForEach(t, journalModes, func(t *testing.T, mode string) {

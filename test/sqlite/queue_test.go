@@ -31,7 +31,7 @@ func TestQueueErrorEndsWithItsTransaction(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	patch := harness.Patch{
-		Path: "internal/client/sqlitevfs/wal.go", Function: "storeFrame",
+		Path: "internal/client/engine/wal.go", Function: "storeFrame",
 		Statement: `if string(page[len(page)-6:]) == "poison" { return fmt.Errorf("injected") }`,
 	}
 	// The system's SQLite writes the header of a frame first, and the driver's its page.

@@ -46,7 +46,7 @@ func TestSignalHandlingIsUnchanged(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
 	programPath := compileC(t, getSourcePath("test/sqlite/testdata/signals.c"))
-	extensionPath := harness.BuildPatchedExtension(t, harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma", Statement: `
+	extensionPath := harness.BuildPatchedExtension(t, harness.Patch{Path: "internal/client/engine/file.go", Function: "runPragma", Statement: `
 		if name == "picket_dereference_nil" { return *(*string)(nil), nil }
 		if name == "picket_write_stderr" { createLogger().Error(name) }`})
 	scenarios := []string{"compare_state", "read_signalfd", "log_to_broken_pipe", "set_user", "handle_faults", "die_from_fault"}

@@ -82,11 +82,6 @@ func TestCorruptSpillFileGivesAnIOError(t *testing.T) {
 			_, err := writer.Execute("COMMIT")
 			require.Error(t, err, "the transaction must have ended")
 			expected := fmt.Sprintf("%d|0", test.rowCount)
-			if name == "wal" { // This keeps the corrupt file until the close.
-				_, err = writer.Execute(sumVersions)
-				require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err))
-				writer.MustClose()
-			}
 			output, err := writer.Execute(sumVersions)
 			require.NoError(t, err)
 			require.Equal(t, expected, output)

@@ -24,7 +24,6 @@ func buildFailingExtension(t *testing.T) string {
 				fmt.Sscanf(pragma, "picket_fail %s %d %d", &failureKind, &successesLeft, &failuresLeft)
 				return fmt.Sprint(hasFailed)
 			}
-			func FailsCachedReads() bool { return failureKind == "io" }
 			func InjectFailure(needsSpace bool) error {
 				if successesLeft--; successesLeft >= 0 || failuresLeft == 0 { return nil }
 				if failuresLeft--; needsSpace && failureKind == "full" { return unix.ENOSPC }
@@ -34,12 +33,17 @@ func buildFailingExtension(t *testing.T) string {
 		harness.Patch{Path: transactionPath, Function: "ReadAt", Statement: "if err := InjectFailure(true); err != nil { return 0, err }"},
 		harness.Patch{Path: transactionPath, Function: "Truncate", Statement: "if err := InjectFailure(false); err != nil { return err }"},
 		harness.Patch{Path: transactionPath, Function: "Commit", Statement: "if err := InjectFailure(true); err != nil { return err }"},
-		harness.Patch{Path: "internal/client/sqlitevfs/pagestore.go", Function: "write", Statement: "if err := volume.InjectFailure(true); err != nil { return err }"},
-		harness.Patch{Path: "internal/client/sqlitevfs/database.go", Function: "readPadded", Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
-		// Without a lease deadline the glue passes every read to Go.
-		harness.Patch{Path: "internal/client/sqlitevfs/shared.go", Function: "publishState", Declarations: "var zeroDeadline C.int64_t",
-			Statement: "if volume.FailsCachedReads() { f.database.state.volume.lease_deadline = &zeroDeadline }"},
-		harness.Patch{Path: "internal/client/sqlitevfs/file.go", Function: "runPragma",
+		harness.Patch{Path: "internal/client/pagestore/buffer.go", Function: "WriteBytes", Declarations: "var InjectFailure func(bool) error",
+			Statement: "if err := InjectFailure(true); err != nil { return err }"},
+		harness.Patch{Path: "internal/client/engine/database.go", Function: "readPadded", Declarations: "func init() { pagestore.InjectFailure = volume.InjectFailure }",
+			Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
+		// Without a lease deadline the glue passes every read to the engine. A database is named after its kind of failure.
+		harness.Patch{Path: "internal/client/volume/shared.go", Function: "GetSharedState", Statement: `
+			if ContainsText(v.name, "-io") {
+				return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size, new(atomic.Int64)}
+			}`},
+		harness.Patch{Path: "internal/client/volume/injected.go", Declarations: `package volume; import "strings"; var ContainsText = strings.Contains`},
+		harness.Patch{Path: "internal/client/engine/file.go", Function: "runPragma",
 			Statement: `if strings.HasPrefix(name, "picket_fail") { return volume.ArmFailures(name), nil }`},
 	)
 }

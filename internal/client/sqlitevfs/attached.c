@@ -24,6 +24,19 @@ const char *picket_find_schema(picket_file *file) {
     return schema;
 }
 
+// Returns NULL for an unknown layout, and if no connection has opened file.
+sqlite_pager *picket_get_pager(picket_file *file) {
+    const char *schema;
+    if (file->pager == NULL && (schema = picket_find_schema(file)) != NULL) {
+        file->pager = picket_find_pager(file->vfs, *file->connection, schema);
+        // A VFS that wraps this one may have passed another name to xOpen.
+        if (file->pager != NULL) {
+            picket_set_file_key(file, KEY_JOURNAL_NAME, (uintptr_t)file->pager->zJournal);
+        }
+    }
+    return file->pager;
+}
+
 // Reports whether file is attached to a main database that is not on Picket.
 bool picket_has_foreign_main(picket_file *file) {
     return picket_get_schema(file, 0) != NULL &&
@@ -47,8 +60,9 @@ bool picket_find_next_schema(picket_file *file, picket_schema *schema) {
     schema->database = get_schema_pointer(file, name, ABI_FCNTL_FILE_POINTER);
     schema->journal = get_schema_pointer(file, name, ABI_FCNTL_JOURNAL_POINTER);
     schema->is_persistent = schema->file != NULL || is_persistent(file, name);
-    schema->pager = schema->is_persistent ? picket_find_pager(file->vfs, *file->connection, name)
-                                          : picket_find_temporary_pager(file, schema->database);
+    schema->pager = schema->is_persistent
+                        ? picket_find_pager(file->vfs, *file->connection, name)
+                        : picket_find_temporary_pager(picket_get_pager(file), schema->database);
     return true;
 }
 
@@ -83,18 +97,4 @@ bool picket_is_unjournaled(picket_file *file) {
         }
     }
     return false;
-}
-
-// Returns an error if a Picket database of file's connection has failed.
-int picket_check_connection(picket_file *file) {
-    int code = ABI_OK;
-    const char *schema;
-    for (int index = 0; code == ABI_OK && (schema = picket_get_schema(file, index)) != NULL;
-         index++) {
-        picket_file *database = get_schema_pointer(file, schema, PICKET_FCNTL_FILE);
-        if (database != NULL) {
-            code = CALL_FILE(database, OP_CHECK_FAILURE);
-        }
-    }
-    return code;
 }

@@ -1,10 +1,11 @@
-// Reads that the block cache serves without a call into Go.
+// Reads that the block cache serves without a call to the engine.
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
 
 #include "glue.h"
 
+enum { MIN_REPORTED_READ_COUNT = 8 };
 enum { MAX_ATTEMPT_COUNT = 1000 }; // This outlasts one change of a partition.
 
 // This equals blockcache's computeHash.
@@ -48,14 +49,13 @@ picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t 
 
 struct picket_scan_report {
     picket_request request;
-    uint64_t deferred_count; // The result.
     uint32_t blocks[PREFETCHED_READ_CAPACITY];
 };
 
 void picket_finish_scan_report(picket_file *file) {
     if (file->scan_report != NULL) {
-        picket_finish_call(&file->scan_report->request);
-        file->state->history.deferred_count = file->scan_report->deferred_count;
+        picket_finish_request(&file->scan_report->request);
+        file->state->history.deferred_count = file->scan_report->request.message.result;
         free(file->scan_report);
         file->scan_report = NULL;
     }
@@ -75,11 +75,12 @@ static void record_prefetched_read(picket_file *file, uint64_t block) {
         CALL_FILE(file, OP_REPORT_READS);
     } else {
         memcpy(report->blocks, history->prefetched_blocks, sizeof report->blocks);
-        report->request.call =
-            (picket_call){OP_REPORT_SCAN, .handle = file->state->handle, .data = report->blocks,
-                          .size = history->prefetched_count, .output = &report->deferred_count};
+        report->request.message =
+            (picket_message){OP_REPORT_SCAN, file->handle,
+                             .payload_size = history->prefetched_count * sizeof *report->blocks};
+        report->request.payload = report->blocks;
         file->scan_report = report;
-        picket_start_call(&report->request);
+        picket_start_request(&report->request);
     }
     history->prefetched_count = 0;
 }
@@ -101,10 +102,13 @@ static void record_page_read(picket_read_history *history, const char *page, int
     history->page_size = size;
 }
 
-// Reads the latest committed bytes.
-static bool read_volume(picket_file *file, char *data, int size, int64_t offset) {
-    const picket_volume_state *volume = &file->state->database->volume;
-    if (!picket_has_lease(file) || offset < 0 || offset + size > LOAD(*volume->size)) {
+// Reads the connection's snapshot, or without one the latest commit. It may overwrite data even if
+// it returns false.
+bool picket_try_read_database(picket_file *file, char *data, int size, int64_t offset) {
+    const picket_volume_state *volume = &file->volume;
+    uint64_t snapshot_number = file->state->claims.commit_number;
+    if (picket_may_be_written(file, size, offset) || !picket_has_lease(file) || offset < 0 ||
+        offset + size > (snapshot_number != 0 ? file->state->snapshot.size : LOAD(*volume->size))) {
         return false;
     }
     for (int start = 0, part_size; start < size; start += part_size) {
@@ -115,54 +119,20 @@ static bool read_volume(picket_file *file, char *data, int size, int64_t offset)
             volume->cache, LOAD(*volume->cache_namespace), data + start, part_size, offset + start);
         if (status == BLOCK_MISSING) {
             __atomic_fetch_sub(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
-            picket_finish_scan_report(file); // Go must see the reads in order.
+            picket_finish_scan_report(file); // The engine must see the reads in order.
             return false;
         }
+        uint64_t block = (offset + start) / BLOCK_SIZE;
         if (status == BLOCK_PREFETCHED) {
-            record_prefetched_read(file, (offset + start) / BLOCK_SIZE);
+            record_prefetched_read(file, block);
+        }
+        // This follows the copy, because a commit raises the number before it changes the cache.
+        if (snapshot_number != 0 &&
+            LOAD(file->shared->class_commit_numbers[block % BLOCK_CLASS_COUNT]) > snapshot_number) {
+            return false;
         }
     }
     record_page_read(&file->state->history, data, size, offset);
     // After a failure during the copy, the cached blocks may have changed.
-    return picket_is_current(file->state);
-}
-
-// Reports whether no frame from frame_count on has changed a page in the volume. The check follows
-// the read of the page, because a commit raises the count before it changes the cache.
-static bool is_page_unchanged(picket_wal_state *wal, uint64_t page_index, uint32_t frame_count) {
-    uint32_t class_frame_count = LOAD(wal->class_frame_counts[page_index % PAGE_CLASS_COUNT]);
-    return class_frame_count <= frame_count || class_frame_count <= LOAD(wal->folded_count);
-}
-
-// This and picket_try_read_frame may overwrite data even if they return false.
-bool picket_try_read_database(picket_file *file, void *data, int size, int64_t offset) {
-    if (picket_may_be_written(file, size, offset) || !read_volume(file, data, size, offset)) {
-        return false;
-    }
-    picket_wal_state *wal = file->wal == NULL ? NULL : file->wal->state->shared;
-    uint32_t page_size = wal == NULL ? 0 : LOAD(wal->page_size);
-    return page_size == 0 || (offset % page_size + size <= page_size &&
-                              is_page_unchanged(wal, offset / page_size, 0));
-}
-
-bool picket_try_read_frame(picket_file *file, void *data, int size, int64_t offset) {
-    picket_wal_handle_state *handle = file->wal->state;
-    picket_wal_state *wal = handle->shared;
-    uint64_t frame_size = WAL_FRAME_HEADER_SIZE + size;
-    uint64_t frame_offset = offset - WAL_HEADER_SIZE - WAL_FRAME_HEADER_SIZE;
-    uint64_t frame_index = frame_offset / frame_size;
-    if (size != (int)LOAD(wal->page_size) || frame_offset % frame_size != 0 ||
-        frame_index >= LOAD(wal->committed_count) || !picket_may_bypass_go(file)) {
-        return false;
-    }
-    if (handle->is_backfilling) { // The main file has a folded frame already.
-        handle->is_frame_folded = frame_index < LOAD(wal->folded_count);
-        return handle->is_frame_folded;
-    }
-    if (frame_index >= SHARED_FRAME_COUNT) {
-        return false;
-    }
-    int64_t page_index = LOAD(wal->frame_pages[frame_index]);
-    return read_volume(file, data, size, page_index * size) &&
-           is_page_unchanged(wal, page_index, frame_index + 1);
+    return picket_is_current(file);
 }

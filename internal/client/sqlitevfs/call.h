@@ -1,88 +1,49 @@
-// A call from the C glue into Go. call.c sends it, and callbacks.go serves it.
+// A call from the glue to the engine. Package engineabi describes the operations.
 #ifndef PICKET_CALL_H
 #define PICKET_CALL_H
 
-#include <stdbool.h>
-#include <stdint.h>
+#include "cache.h"
+#include "engine.h"
 
-#include "abi.h"
-
-typedef enum {
-    OP_OPEN,
-    OP_COPY_LAST_ERROR,
-    OP_CLOSE_DATABASES,
-    OP_REFUSE_LOCAL_COMMIT,
-    OP_REFUSE_PAGER_LAYOUT,
-
-    // The handle is that of a spill file.
-    OP_OPEN_SPILL,
-    OP_CLOSE_SPILL,
-    OP_READ_SPILL,
-    OP_WRITE_SPILL,
-    OP_TRUNCATE_SPILL,
-
-    // The handle is that of a main database file.
-    OP_CLOSE,
-    OP_READ,
-    OP_WRITE,
-    OP_TRUNCATE,
-    OP_GET_SIZE,
-    OP_COMMIT,
-    OP_CONFIRM_COMMIT,
-    OP_CONFIRM_WAL_COMMIT,
-    OP_CHECK_SYNCED,
-    OP_REVOKE_COMMIT,
-    OP_REFUSE_COMMIT,
-    OP_REFUSE_ROLLBACK,
-    OP_DISCARD_WRITES,
-    OP_FAIL_CONNECTION,
-    OP_CHECK_FAILURE,
-    OP_CHECK_LEASE,
-    OP_CHECK_HANDOVER,
-    OP_INVALIDATE_CACHE,
-    OP_END_TRANSACTION,
-    OP_REPORT_READS,
-    OP_REPORT_SCAN,
-    OP_RUN_PRAGMA,
-    OP_REPORT_JOURNAL_OFF,
-    OP_OPEN_WAL,
-    OP_CLOSE_WAL,
-    OP_READ_WAL,
-    OP_COUNT_FRAMES,
-    OP_WRITE_WAL,
-    OP_REFUSE_WAL_WRITE,
-    OP_SET_BACKFILLING,
-    OP_MAP_INDEX,
-    OP_LOCK_INDEX,
-
-    OPERATION_COUNT
-} picket_operation;
-
-// The handler of an operation defines which fields it uses.
+// The addresses, in this process, of the memory that a main database file shares with the engine.
+// This has the layout of engine.SharedMemory. journal/handoff.md has the measurements.
 typedef struct {
-    picket_operation operation;
-    int argument; // A lock level, a commit mode, flags or a Boolean.
-    uintptr_t handle;
-    const void *data; // The input.
-    const void *frame_header;
-    void *output;
-    int size; // Of data or output.
+    picket_file_state *file;
+    picket_database_state *database;
+    picket_volume_state volume;
+} picket_shared_memory;
+
+// The arguments of a call. The first six go into its picket_message.
+typedef struct {
+    int operation, argument;
+    uint32_t handle;
+    int size;
     abi_int64 offset;
-    bool has_successor; // Another call is about to follow.
+    picket_frame_header frame;
+    const void *payload; // The engine writes it for a read.
+    void *queue;
+    int queue_capacity;
+    abi_int64 *result;            // Unless it is NULL, it is set after a success.
+    picket_shared_memory *memory; // Likewise, for OP_OPEN.
+    bool has_successor;           // Another call is about to follow.
 } picket_call;
 
 enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };
-enum { TEXT_CAPACITY = 4096, PRAGMA_CAPACITY = 16384, MAX_GAP_NANOSECONDS = 200000 };
+enum { MAX_GAP_NANOSECONDS = 200000 };
 
 // A call in progress, on the stack of its thread.
 typedef struct picket_request {
-    picket_call call;
-    struct picket_request *next; // In the queue.
+    picket_message message;
+    const void *payload;
+    void *queue;
+    int queue_capacity;
+    struct picket_request *next; // In the picket_request_queue.
     uint32_t state;              // A futex word.
     bool is_chained; // The thread is likely to send its next request within MAX_GAP_NANOSECONDS.
     int code;
+    picket_shared_memory memory;
     // Messages for sqlite3_log, whose callback must run on the caller's thread. Each ends in a NUL.
-    int log_code, log_size;
+    int log_size;
     char log[TEXT_CAPACITY];
 } picket_request;
 

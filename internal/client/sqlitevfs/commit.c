@@ -39,8 +39,8 @@ static other_writers inspect_other_writers(picket_file *file) {
 
 // The VFS gets no call for a super-journal beside a local main database, and SQLite then ignores
 // the errors of the second phase. So the first phase is the last one that can store the commit.
-static picket_commit_mode choose_mode(picket_file *file, const other_writers *others,
-                                      bool has_super_journal, bool prefers_deferral) {
+static int choose_mode(picket_file *file, const other_writers *others, bool has_super_journal,
+                       bool prefers_deferral) {
     if (others->has_changes || has_super_journal) {
         picket_void_temporary_records(file);
     }
@@ -57,9 +57,9 @@ static picket_commit_mode choose_mode(picket_file *file, const other_writers *ot
     return others->has_later || prefers_deferral ? COMMIT_DEFERRED : COMMIT_NOW;
 }
 
-// Other connections wait for a deferred commit before they start a transaction. may_allocate says
-// that SQLite can run out of memory after the commit frame.
-picket_commit_mode picket_choose_wal_commit_mode(picket_file *file, bool may_allocate) {
+// Returns a commit mode. may_allocate says that SQLite can run out of memory after the commit
+// frame.
+int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate) {
     other_writers others = inspect_other_writers(file);
     // A WAL is not told whether there is a super-journal.
     return choose_mode(file, &others, others.journal_count > 1 && picket_has_foreign_main(file),
@@ -81,7 +81,7 @@ static abi_int64 get_size_limit(const sqlite_pager *pager) {
     return pager->dbFileSize > pager->dbSize ? pager->dbSize * pager->pageSize : INT64_MAX;
 }
 
-static int call_commit(picket_file *file, picket_commit_mode mode) {
+static int call_commit(picket_file *file, int mode) {
     int code = CALL_FILE(file, OP_COMMIT, .argument = mode,
                          .offset = get_size_limit(picket_get_pager(file)));
     picket_trim_queue(file);
@@ -97,10 +97,9 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
     other_writers others = inspect_other_writers(file);
     // A commit has raised the change counter by now, and a rollback has cleared that flag.
     bool is_rollback = file->pager != NULL && !file->pager->changeCountDone;
-    picket_commit_mode mode =
-        is_rollback ? COMMIT_DEFERRED : choose_mode(file, &others, has_super_journal, true);
+    int mode = is_rollback ? COMMIT_DEFERRED : choose_mode(file, &others, has_super_journal, true);
     int code = ABI_OK;
-    if (mode == COMMIT_DEFERRED && picket_may_bypass_go(file)) {
+    if (mode == COMMIT_DEFERRED && picket_may_bypass_engine(file)) {
         file->state->has_unsynced_pages = false;
     } else {
         code = call_commit(file, mode);
@@ -118,7 +117,12 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
 int picket_store_commit(picket_file *file) {
     file->is_deferred = false;
     if (file->wal != NULL) {
-        return CALL_FILE(file, OP_CONFIRM_WAL_COMMIT);
+        int code = CALL_FILE(file, OP_CONFIRM_WAL_COMMIT);
+        if (code !=
+            ABI_OK) { // SQLite's rollback undoes the frames that follow those of the header.
+            picket_write_index_header(&file->wal->index, &file->state->snapshot);
+        }
+        return code;
     }
     int code = call_commit(file, COMMIT_NOW);
     file->is_stored = code == ABI_OK;
@@ -132,7 +136,7 @@ int picket_confirm_commit(picket_file *file) {
     file->has_writes = file->is_deferred = file->is_stored = false;
     if (file->wal != NULL) {
         bool has_partial_frame = file->wal->needs_second_half;
-        return has_partial_frame || file->state->needs_go
+        return has_partial_frame || file->state->needs_engine
                    ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = has_partial_frame)
                    : ABI_OK;
     }
@@ -150,7 +154,7 @@ void picket_end_writing(picket_file *file) {
         file->state->has_unsynced_pages |=
             is_committing; // SQLITE_FCNTL_COMMIT_PHASETWO is missing.
     } else if (file->is_deferred && !is_committing) {
-        (void)CALL_FILE(file, OP_REVOKE_COMMIT);
+        (void)CALL_FILE(file, OP_REVOKE_COMMIT, .argument = picket_has_divergent_index(file));
         // A statement that outlasts the rollback would read the revoked pages from the page cache.
         file->vfs->sqlite.db_release_memory(*file->connection);
     }
@@ -160,8 +164,40 @@ void picket_end_writing(picket_file *file) {
     }
     if (file->wal != NULL) {
         file->wal->has_rewrite = false;
+        file->wal->uncommitted_end = 0;
     }
     file->is_deferred = file->is_stored = false;
     picket_set_file_key(file, KEY_GUARDED_CONNECTION, 0);
     picket_set_file_key(file, KEY_SUPER_JOURNAL_NAME, 0);
+}
+
+int picket_discard_writes(abi_file *database) {
+    picket_file *file = picket_unwrap_database(database);
+    if (file == NULL || !file->has_writes) {
+        return ABI_OK;
+    }
+    return CALL_FILE(file, OP_DISCARD_WRITES);
+}
+
+// Is called wherever SQLite shows that it takes its writes for stored, and fails if they are not.
+int picket_check_synced(abi_file *database) {
+    picket_file *file = picket_unwrap_database(database);
+    if (file == NULL || !file->has_writes) {
+        return ABI_OK;
+    }
+    return CALL_FILE(file, OP_CHECK_SYNCED);
+}
+
+// Precedes a failure of the first phase. The rollback of an earlier database deletes a local
+// super-journal, and a temporary database whose journal names that file would then count as
+// committed. Only a rollback reads the record.
+void picket_void_temporary_records(picket_file *file) {
+    static const unsigned char zeros[JOURNAL_MAGIC_SIZE];
+    for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {
+        if (!writer.is_persistent && writer.pager != NULL && writer.pager->setSuper &&
+            writer.journal->pMethods != NULL) {
+            (void)writer.journal->pMethods->xWrite(writer.journal, zeros, JOURNAL_MAGIC_SIZE,
+                                                   writer.pager->journalOff - JOURNAL_MAGIC_SIZE);
+        }
+    }
 }

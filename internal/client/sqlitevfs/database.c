@@ -14,35 +14,6 @@ static const abi_io_methods methods;
 // file may be NULL, or the file of a VFS that wraps this one.
 bool picket_is_database(const abi_file *file) { return file != NULL && file->pMethods == &methods; }
 
-// database is a main database file, that of a VFS that wraps this one, or NULL.
-picket_file *picket_unwrap_database(abi_file *database) {
-    if (picket_is_database(database)) {
-        return (picket_file *)database;
-    }
-    picket_file *file = NULL;
-    if (database != NULL && database->pMethods != NULL) {
-        database->pMethods->xFileControl(database, PICKET_FCNTL_FILE, &file);
-    }
-    return file;
-}
-
-int picket_discard_writes(abi_file *database) {
-    picket_file *file = picket_unwrap_database(database);
-    if (file == NULL || !file->has_writes) {
-        return ABI_OK;
-    }
-    return CALL_FILE(file, OP_DISCARD_WRITES);
-}
-
-// Is called wherever SQLite shows that it takes its writes for stored, and fails if they are not.
-int picket_check_synced(abi_file *database) {
-    picket_file *file = picket_unwrap_database(database);
-    if (file == NULL || !file->has_writes) {
-        return ABI_OK;
-    }
-    return CALL_FILE(file, OP_CHECK_SYNCED);
-}
-
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
     if (picket_is_forked(file->vfs)) {
@@ -55,9 +26,8 @@ static int close_database(abi_file *base) {
     for (picket_key_kind kind = 0; kind < KEY_KIND_COUNT; kind++) {
         picket_set_file_key(file, kind, 0);
     }
-    void *queue = file->state->queue;
     int code = CALL_FILE(file, OP_CLOSE);
-    free(queue);
+    free(file->queue);
     return code;
 }
 
@@ -66,12 +36,12 @@ static int close_database(abi_file *base) {
 static int suspend_without_lock(picket_file *file) {
     sqlite_pager *pager = file->wal == NULL ? picket_get_pager(file) : NULL;
     return pager != NULL && pager->eState == PAGER_OPEN &&
-                   (pager->noLock || file->state->level != ABI_LOCK_NONE)
+                   (pager->noLock || file->state->claims.level != ABI_LOCK_NONE)
                ? picket_suspend_exclusive_mode(file)
                : ABI_OK;
 }
 
-static int read_database(abi_file *base, void *data, int size, abi_int64 offset) {
+int picket_read_database(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
     int code = file->serialization == NULL
                    ? ABI_NOTFOUND
@@ -83,30 +53,28 @@ static int read_database(abi_file *base, void *data, int size, abi_int64 offset)
     if (offset == CHANGE_COUNTER_OFFSET && (code = suspend_without_lock(file)) != ABI_OK) {
         return code;
     }
-    bool needs_go = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
-    return !needs_go && picket_try_read_database(file, data, size, offset)
+    bool needs_engine = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
+    return !needs_engine && picket_try_read_database(file, data, size, offset)
                ? ABI_OK
-               : CALL_FILE(file, OP_READ, .output = data, .size = size, .offset = offset);
+               : CALL_FILE(file, OP_READ, .payload = data, .size = size, .offset = offset);
 }
 
 static int write_database(abi_file *base, const void *data, int size, abi_int64 offset) {
     picket_file *file = (picket_file *)base;
     picket_drop_page_copy(file);
     if (file->wal != NULL) {
-        picket_wal_handle_state *handle = file->wal->state;
-        return handle->is_backfilling && handle->is_frame_folded
-                   ? ABI_OK
-                   : CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset);
+        return CALL_FILE(file, OP_WRITE, .payload = data, .size = size, .offset = offset);
     }
     // SQLite itself writes page 1 unjournaled to go from MEMORY to WAL.
     bool is_unjournaled = offset > 0 && picket_is_unjournaled(file);
     file->has_writes = file->state->has_unsynced_pages = true;
     picket_mark_written(file, offset, offset + size);
-    bool is_queued = !is_unjournaled && file->state->level == ABI_LOCK_EXCLUSIVE &&
+    bool is_queued = !is_unjournaled && file->state->claims.level == ABI_LOCK_EXCLUSIVE &&
                      picket_try_queue_write(file, NULL, data, size, offset);
-    int code = is_queued ? ABI_OK
-                         : CALL_FILE(file, OP_WRITE, .data = data, .size = size, .offset = offset,
-                                     .argument = is_unjournaled, .has_successor = true);
+    int code = is_queued
+                   ? ABI_OK
+                   : CALL_FILE(file, OP_WRITE, .payload = data, .size = size, .offset = offset,
+                               .argument = is_unjournaled, .has_successor = true);
     if (code != ABI_OK) {
         picket_void_temporary_records(file);
     }
@@ -116,8 +84,8 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
 
 static int truncate_database(abi_file *base, abi_int64 size) {
     picket_file *file = (picket_file *)base;
-    if (file->is_stored) {
-        return ABI_OK; // The commit has included it.
+    if (file->is_stored || picket_is_checkpointing(file)) {
+        return ABI_OK; // A commit has included it.
     }
     file->has_writes = file->wal == NULL;
     picket_mark_written(file, size, INT64_MAX);
@@ -134,64 +102,15 @@ static int get_database_size(abi_file *base, abi_int64 *size) {
     if (code != ABI_OK) {
         return code;
     }
-    // The size after a stored commit must not fail.
-    if (!file->is_stored && (file->state->has_transaction || !picket_may_bypass_go(file) ||
-                             (file->state->is_reader && !picket_has_lease(file)))) {
-        return CALL_FILE(file, OP_GET_SIZE, .output = size);
+    // The size after a stored commit must not fail, and a checkpoint never waits for the cluster.
+    if (!file->is_stored && !picket_is_checkpointing(file) &&
+        (file->state->has_transaction || !picket_may_bypass_engine(file) ||
+         (file->state->is_reader && !picket_has_lease(file)))) {
+        return CALL_FILE(file, OP_GET_SIZE, .result = size);
     }
-    *size = LOAD(*file->state->database->volume.size);
-    if (file->wal != NULL && !file->state->is_reader) {
-        abi_int64 retained_size = LOAD(file->wal->state->shared->retained_size);
-        *size = retained_size > *size ? retained_size : *size;
-    }
+    *size = file->state->claims.commit_number != 0 ? file->state->snapshot.size
+                                                   : LOAD(*file->volume.size);
     return ABI_OK;
-}
-
-// arguments are the result, the name and the value of a PRAGMA statement.
-static int handle_pragma(picket_file *file, char **arguments) {
-    char *name = arguments[1], *value = arguments[2];
-    if (strcasecmp(name, "journal_mode") == 0 && value != NULL && value[0] != '\0' &&
-        strncasecmp(value, "off", strlen(value)) == 0) {
-        // SQLite treats an unknown mode as a query, and so answers with the mode in force.
-        value[0] = '?';
-        int code = CALL_FILE(file, OP_REPORT_JOURNAL_OFF);
-        return code == ABI_OK ? ABI_NOTFOUND : code;
-    }
-    // Without locks, SQLite would not fail with SQLITE_READONLY at a change to or from WAL mode.
-    // The PRAGMA may also be meant for an attached database.
-    if (strcasecmp(name, "journal_mode") == 0 && value != NULL && value[0] != '\0' &&
-        file->has_enabled_locks && picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
-        value[0] = '?';
-        return ABI_NOTFOUND;
-    }
-    if (strcasecmp(name, "locking_mode") == 0) {
-        return picket_handle_locking_mode(file, arguments);
-    }
-    if (strcasecmp(name, "page_count") == 0) {
-        return picket_prepare_serialization(file);
-    }
-    if (strcasecmp(name, "picket_check_connection") == 0) {
-        int code = picket_check_connection(file);
-        if (code == ABI_OK) {
-            // The result also names the column. Python reports a NULL name as MemoryError.
-            arguments[0] = file->vfs->sqlite.mprintf("ok");
-        }
-        return code;
-    }
-    if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
-        return ABI_NOTFOUND;
-    }
-    char *text = calloc(1, PRAGMA_CAPACITY); // The host's thread may have a small stack.
-    if (text == NULL) {
-        return ABI_IOERR_NOMEM;
-    }
-    int code =
-        CALL_FILE(file, OP_RUN_PRAGMA, .data = name, .output = text, .size = PRAGMA_CAPACITY);
-    if (code == ABI_OK || text[0] != '\0') {
-        arguments[0] = file->vfs->sqlite.mprintf("%s", text);
-    }
-    free(text);
-    return code;
 }
 
 // A negative argument is a query.
@@ -212,7 +131,7 @@ static int control_database(abi_file *base, int opcode, void *argument) {
     case ABI_FCNTL_COMMIT_PHASETWO:
         return picket_confirm_commit(file);
     case PICKET_FCNTL_FILE:
-        *(picket_file **)argument = file;
+        *(void **)argument = file;
         return ABI_OK;
     case ABI_FCNTL_LOCKSTATE:
         *(int *)argument = file->held_level;
@@ -225,11 +144,8 @@ static int control_database(abi_file *base, int opcode, void *argument) {
         return access_setting(&file->persists_wal, argument);
     case ABI_FCNTL_POWERSAFE_OVERWRITE:
         return access_setting(&file->is_powersafe, argument);
-    case ABI_FCNTL_CKPT_START:
-    case ABI_FCNTL_CKPT_DONE:
-        return CALL_FILE(file, OP_SET_BACKFILLING, .argument = opcode == ABI_FCNTL_CKPT_START);
     case ABI_FCNTL_PRAGMA:
-        return handle_pragma(file, argument);
+        return picket_handle_pragma(file, argument);
     case ABI_FCNTL_PDB:
         file->connection = argument;
         if (file->may_omit_locks) {
@@ -251,26 +167,14 @@ static int control_database(abi_file *base, int opcode, void *argument) {
 }
 
 static int map_index(abi_file *base, int region, int size, int extends, void volatile **address) {
-    picket_file *file = (picket_file *)base;
-    int code = CALL_FILE(file, OP_MAP_INDEX, .offset = region, .size = size, .output = address);
-    if (code == ABI_OK && region >= file->wal->region_count) {
-        file->wal->region_count = region + 1;
-    }
-    if (code == ABI_OK && region == 0) {
-        file->wal->index = *address;
-    }
-    return code;
+    *address = picket_map_index_region(&((picket_file *)base)->wal->index, region);
+    return *address != NULL ? ABI_OK : ABI_IOERR_NOMEM;
 }
-
-static void order_index_accesses(abi_file *base) { __atomic_thread_fence(__ATOMIC_SEQ_CST); }
-
-// The WAL index lives as long as the WAL.
-static int unmap_index(abi_file *base, int deletes) { return ABI_OK; }
 
 static const abi_io_methods methods = {
     .iVersion = 2,
     .xClose = close_database,
-    .xRead = read_database,
+    .xRead = picket_read_database,
     .xWrite = write_database,
     .xTruncate = truncate_database,
     .xSync = sync_database,
@@ -283,22 +187,24 @@ static const abi_io_methods methods = {
     .xDeviceCharacteristics = picket_get_characteristics,
     .xShmMap = map_index,
     .xShmLock = picket_lock_index,
-    .xShmBarrier = order_index_accesses,
-    .xShmUnmap = unmap_index,
+    .xShmBarrier = picket_ignore_index_barrier,
+    .xShmUnmap = picket_ignore_index_unmap, // The WAL index lives as long as the WAL.
     PICKET_UNMAPPED_FILE_METHODS,
 };
 
-int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file) {
-    *file = (picket_file){.vfs = vfs, .is_powersafe = true};
-    int code = CALL_GO(vfs, OP_OPEN, .data = request, .output = &file->state);
-    if (code == ABI_OK) {
-        file->base.pMethods = &methods;
-        file->may_omit_locks = file->state->is_reader &&
-                               (vfs->sqlite.uri_parameter(request->name, "immutable") != NULL ||
-                                vfs->sqlite.uri_parameter(request->name, "nolock") != NULL);
-        file->wal_close_count = LOAD(file->state->database->wal_close_count);
-        picket_set_file_key(file, KEY_JOURNAL_NAME,
-                            (uintptr_t)vfs->sqlite.filename_journal(request->name));
-    }
-    return code;
+// Follows a successful OP_OPEN. name is the argument of xOpen.
+void picket_initialize_database(picket_file *file, picket_vfs *vfs, const char *name,
+                                uint32_t handle, const picket_shared_memory *memory) {
+    *file = (picket_file){.base.pMethods = &methods,
+                          .vfs = vfs,
+                          .handle = handle,
+                          .state = memory->file,
+                          .shared = memory->database,
+                          .volume = memory->volume,
+                          .is_powersafe = true};
+    file->may_omit_locks =
+        file->state->is_reader && (vfs->sqlite.uri_parameter(name, "immutable") != NULL ||
+                                   vfs->sqlite.uri_parameter(name, "nolock") != NULL);
+    file->wal_close_count = LOAD(file->shared->wal_close_count);
+    picket_set_file_key(file, KEY_JOURNAL_NAME, (uintptr_t)vfs->sqlite.filename_journal(name));
 }

@@ -1,5 +1,5 @@
-// The sqlite3_io_methods that SQLite does not call on a Picket file. A VFS that wraps this one may
-// forward them whatever iVersion says, so none is NULL.
+// The sqlite3_io_methods that all kinds of Picket files share, or that SQLite does not call on
+// them. A VFS that wraps this one may forward them whatever iVersion says, so none is NULL.
 #ifndef PICKET_DEFAULT_METHODS_H
 #define PICKET_DEFAULT_METHODS_H
 
@@ -7,6 +7,12 @@
 
 #pragma GCC visibility push(hidden)
 
+int picket_sync_nothing(abi_file *file, int flags);
+int picket_truncate_nothing(abi_file *file, abi_int64 size);
+int picket_get_zero_size(abi_file *file, abi_int64 *size);
+int picket_get_sector_size(abi_file *file);
+int picket_get_characteristics(abi_file *file);
+int picket_ignore_control(abi_file *file, int opcode, void *argument);
 int picket_ignore_lock(abi_file *file, int level);
 int picket_report_unreserved(abi_file *file, int *is_reserved);
 int picket_refuse_index_map(abi_file *file, int region, int size, int extends,

@@ -23,10 +23,14 @@ static index_bucket *lock_bucket(uint64_t key) {
 }
 
 // Is for a forked child, which has one thread.
-void picket_clear_file_index(void) {
+static void clear_index(void) {
     for (int index = 0; index < BUCKET_COUNT; index++) {
         buckets[index] = (index_bucket){.mutex = PTHREAD_MUTEX_INITIALIZER};
     }
+}
+
+__attribute__((constructor)) static void register_fork_handler(void) {
+    pthread_atfork(NULL, NULL, clear_index);
 }
 
 // Replaces file's key of that kind, or removes it if key is 0. Only file's connection calls this.

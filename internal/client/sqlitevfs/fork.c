@@ -22,7 +22,6 @@ static pthread_mutex_t restart_mutex = PTHREAD_MUTEX_INITIALIZER;
 static void reset_child(void) {
     fork_count++;
     pthread_mutex_init(&restart_mutex, NULL);
-    picket_clear_file_index();
     picket_set_thread_error(NULL, 0);
 }
 

@@ -3,6 +3,7 @@
 #define PICKET_GLUE_H
 
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <sys/queue.h>
 
@@ -11,7 +12,6 @@
 #include "default_methods.h"
 #include "open.h"
 #include "pager.h"
-#include "shared.h"
 
 #pragma GCC visibility push(hidden)
 
@@ -55,7 +55,10 @@ typedef struct picket_index_entry {
 typedef struct picket_file {
     abi_file base;
     picket_vfs *vfs;
+    uint32_t handle;
     picket_file_state *state;
+    picket_database_state *shared;
+    picket_volume_state volume;
     sqlite3 **connection; // From SQLITE_FCNTL_PDB.
     picket_wal *wal;      // NULL in the rollback modes.
     picket_index_entry index_entries[KEY_KIND_COUNT];
@@ -77,10 +80,11 @@ typedef struct picket_file {
     int held_level;         // At least state->level. is_exclusive keeps it from falling.
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
+    void *queue;                     // See queue.c.
     int queue_capacity;
     picket_write_filter written;
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
-    struct picket_scan_report *scan_report;     // NULL unless Go may be serving one.
+    struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;
 
 enum {
@@ -89,15 +93,7 @@ enum {
     PICKET_FCNTL_FOLLOW_DEFAULT_MODE, // Calls picket_follow_default_mode.
 };
 
-// What the first phase of a commit does. See commit.c.
-typedef enum {
-    COMMIT_NOW,
-    COMMIT_DEFERRED,   // Until SQLite can no longer roll back.
-    COMMIT_REFUSED,    // Another database has changes, or may have.
-    COMMIT_MISORDERED, // Refused: the first phase must store it, but a later one can still fail.
-} picket_commit_mode;
-
-enum { UNKNOWN_SIZE_LIMIT = -1 }; // Of a commit whose Pager has an unknown layout.
+enum { JOURNAL_HEADER_SIZE = 28, JOURNAL_MAGIC_SIZE = 8 };
 
 enum { TEMP_INDEX = 1, FIRST_ATTACHED_INDEX }; // Of a connection's schemas.
 
@@ -111,20 +107,28 @@ typedef struct {
     int next_index;
 } picket_schema;
 
+// See wal_index.c.
+typedef struct {
+    void **regions;
+    int region_count;
+    int used_region_count; // The later regions have no frames.
+} picket_wal_index;
+
 // One connection's WAL file. It holds the first half of a frame until the second arrives.
 struct picket_wal {
     abi_file base;
     picket_file *database;
-    picket_wal_handle_state *state;
+    picket_wal_index index;
+    int held_slots; // A bit set. See wal_locks.c for this and the next two.
+    bool is_relocking;
+    uint32_t salt;     // Of the index, at the last exclusive lock.
     bool is_exclusive; // It was opened in exclusive mode, which then lasts until its close.
-    const volatile uint32_t *index; // The first region of the WAL index, or NULL.
     enum { ORDER_UNKNOWN, ORDER_HEADER_FIRST, ORDER_PAGE_FIRST } order;
     abi_int64 held_offset;     // Of the page of the frame whose half is held, or 0.
-    bool needs_second_half;    // False if the half is a page that Go has as a rewrite.
+    bool needs_second_half;    // False if the half is a page that the engine has as a rewrite.
     abi_int64 uncommitted_end; // The offset after the last frame, or 0 if that was a commit frame.
     bool has_rewrite;          // The transaction has replaced the page of a frame.
-    int region_count;          // Of the WAL index, as far as SQLite has mapped it.
-    unsigned char header[WAL_FRAME_HEADER_SIZE];
+    picket_frame_header header;
     void *page;
     int page_size;
 };
@@ -155,37 +159,45 @@ typedef struct {
     abi_int64 memory_size;
     abi_int64 capacity;
     bool has_spill;
-    uintptr_t spill; // Of the Go file, in spillFiles.
+    abi_int64 spill; // The handle.
 } picket_journal;
 
-// call.c
+// handoff.c
 extern picket_request_queue *picket_current_queue;
-int picket_call_go(picket_vfs *vfs, const picket_call *call);
-int picket_call_file(picket_file *file, const picket_call *call); // See nested_failure.c.
-void picket_reset_virtual_tables(picket_file *file);
-void picket_start_call(picket_request *request);
-void picket_finish_call(picket_request *request);
+int64_t picket_read_boot_time(void);
 bool picket_are_calls_direct(void);
-bool picket_may_bypass_go(const picket_file *file);
+const char *picket_prepare_handoff(void);
+void picket_run_request(picket_request *request, bool has_successor);
+void picket_start_request(picket_request *request);
+void picket_finish_request(picket_request *request);
+
+// call.c
+int picket_call_engine(picket_vfs *vfs, const picket_call *call);
+bool picket_may_bypass_engine(const picket_file *file);
 bool picket_has_lease(const picket_file *file);
+
+// nested_failure.c
+int picket_call_file(picket_file *file, picket_call *call);
+void picket_reset_virtual_tables(picket_file *file);
 
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset);
 void picket_finish_scan_report(picket_file *file);
-bool picket_try_read_database(picket_file *file, void *data, int size, int64_t offset);
-bool picket_try_read_frame(picket_file *file, void *data, int size, int64_t offset);
+bool picket_try_read_database(picket_file *file, char *data, int size, int64_t offset);
 
 // commit.c
-picket_commit_mode picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
+int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
 void picket_defer_commit(picket_file *file);
 int picket_sync_transaction(picket_file *file, bool has_super_journal);
+int picket_check_synced(abi_file *database);
+int picket_discard_writes(abi_file *database);
+void picket_void_temporary_records(picket_file *file);
 int picket_store_commit(picket_file *file);
 int picket_confirm_commit(picket_file *file);
 void picket_end_writing(picket_file *file);
 
 // file_index.c
-void picket_clear_file_index(void);
 void picket_set_file_key(picket_file *file, picket_key_kind kind, uint64_t key);
 picket_file *picket_find_file(picket_key_kind kind, uint64_t key,
                               bool (*matches)(const picket_file *));
@@ -196,12 +208,30 @@ int picket_guard_local_files(picket_file *file);
 // locks.c
 int picket_lock_database(abi_file *file, int level);
 int picket_unlock_database(abi_file *file, int level);
-int picket_add_wal_user(picket_file *file);
-uint32_t picket_remove_wal_user(picket_file *file);
 int picket_check_reserved_lock(abi_file *file, int *is_reserved);
-int picket_lock_index(abi_file *file, int slot, int slot_count, int flags);
-bool picket_lock_slot(int32_t *holder_count, bool is_exclusive);
-void picket_unlock_slot(int32_t *holder_count);
+int picket_start_transaction(picket_file *file);
+int picket_check_handover(picket_file *file);
+int picket_reserve_lock(picket_file *file, uint32_t *lock_word);
+int picket_hold_level(picket_file *file, int level);
+void picket_release_unused_levels(picket_file *file);
+
+// wal_locks.c
+int picket_lock_index(abi_file *file, int first_slot, int slot_count, int flags);
+
+// wal_index.c
+int picket_find_index_region(abi_int64 frame_index);
+void *picket_map_index_region(picket_wal_index *index, int region);
+void picket_free_index(picket_wal_index *index);
+void picket_write_index_header(picket_wal_index *index, const picket_snapshot *snapshot);
+void picket_hide_indexed_frames(picket_wal_index *index);
+void picket_clear_indexed_frames(picket_wal_index *index);
+void picket_prepare_index_checkpoint(picket_wal_index *index, uint32_t backfill_count,
+                                     uint32_t read_mark);
+bool picket_has_divergent_index(const picket_file *file);
+uint32_t picket_get_indexed_frame_count(const picket_wal_index *index);
+uint32_t picket_get_indexed_backfill_count(const picket_wal_index *index);
+uint32_t picket_get_index_salt(const picket_wal_index *index);
+uint32_t picket_get_indexed_page_number(const picket_wal_index *index, abi_int64 frame_index);
 
 // locking_mode.c
 int picket_handle_locking_mode(picket_file *file, char **arguments);
@@ -213,15 +243,17 @@ void picket_resume_exclusive_mode(picket_file *file);
 
 // pager.c
 sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema);
-sqlite_pager *picket_get_pager(picket_file *file);
-sqlite_pager *picket_find_temporary_pager(picket_file *file, abi_file *database);
+sqlite_pager *picket_find_temporary_pager(const sqlite_pager *own, abi_file *database);
 void picket_enable_locking(picket_file *file);
 bool picket_has_changes(const sqlite_pager *pager);
 bool picket_has_irreversible_changes(const sqlite_pager *pager);
 
+// pragma.c
+int picket_handle_pragma(picket_file *file, char **arguments);
+
 // queue.c
-bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
-                            int64_t offset);
+bool picket_try_queue_write(picket_file *file, const picket_frame_header *frame, const void *data,
+                            int size, int64_t offset);
 void picket_drop_replaced_frames(picket_file *file, int64_t offset);
 void picket_trim_queue(picket_file *file);
 void picket_mark_written(picket_file *file, int64_t start, int64_t end);
@@ -233,14 +265,9 @@ bool picket_is_inherited(const picket_vfs *vfs);
 bool picket_is_forked(picket_vfs *vfs);
 picket_vfs *picket_get_current_vfs(picket_vfs *registered);
 
-// vfs.c
+// thread_error.c
 void picket_log(picket_vfs *vfs, int code, const char *message);
-int picket_sync_nothing(abi_file *file, int flags);
-int picket_truncate_nothing(abi_file *file, abi_int64 size);
-int picket_get_zero_size(abi_file *file, abi_int64 *size);
-int picket_get_sector_size(abi_file *file);
-int picket_get_characteristics(abi_file *file);
-int picket_ignore_control(abi_file *file, int opcode, void *argument);
+const char *picket_get_thread_error(void);
 
 // open.c
 extern const int picket_pending_file_size;
@@ -254,29 +281,44 @@ bool picket_find_next_schema(picket_file *file, picket_schema *schema);
 bool picket_find_next_writer(picket_file *file, picket_schema *writer);
 bool picket_is_unjournaled(picket_file *file);
 unsigned picket_get_data_version(picket_file *file);
-int picket_check_connection(picket_file *file);
+sqlite_pager *picket_get_pager(picket_file *file);
 int picket_open_super_journal(picket_vfs *vfs, const char *name, picket_super_journal *super);
 bool picket_has_super_journal(const char *name);
 int picket_delete_super_journal(const char *name);
-void picket_void_temporary_records(picket_file *file);
 const void *picket_void_super_record(const void *data, int size);
 
-// Reports whether the 32-bit integer at field is nonzero.
-static inline bool picket_is_nonzero(const unsigned char *field) {
-    return field[0] | field[1] | field[2] | field[3];
+static inline uint32_t picket_read_big_endian(const unsigned char *field) {
+    return (uint32_t)field[0] << 24 | field[1] << 16 | field[2] << 8 | field[3];
 }
 
-// header is that of a WAL frame.
-static inline bool picket_is_commit_header(const unsigned char *header) {
-    return picket_is_nonzero(header + 4);
+static inline picket_frame_header picket_decode_frame_header(const unsigned char *header) {
+    return (picket_frame_header){picket_read_big_endian(header),
+                                 picket_read_big_endian(header + 4)};
+}
+
+// Returns the index of the frame whose page is at offset in the WAL.
+static inline abi_int64 picket_find_frame(int page_size, abi_int64 offset) {
+    return offset / (WAL_FRAME_HEADER_SIZE + page_size);
+}
+
+// database is a main database file, that of a VFS that wraps this one, or NULL.
+static inline picket_file *picket_unwrap_database(abi_file *database) {
+    void *file = NULL;
+    if (database != NULL && database->pMethods != NULL) {
+        database->pMethods->xFileControl(database, PICKET_FCNTL_FILE, &file);
+    }
+    return file;
+}
+
+static inline bool picket_is_checkpointing(const picket_file *file) {
+    return file->wal != NULL && file->wal->held_slots >> CHECKPOINT_SLOT & 1;
 }
 
 // database.c, wal.c, journal.c
-int picket_open_database(picket_vfs *vfs, picket_open_request *request, picket_file *file);
+void picket_initialize_database(picket_file *file, picket_vfs *vfs, const char *name,
+                                uint32_t handle, const picket_shared_memory *memory);
 bool picket_is_database(const abi_file *file);
-picket_file *picket_unwrap_database(abi_file *database);
-int picket_check_synced(abi_file *database);
-int picket_discard_writes(abi_file *database);
+int picket_read_database(abi_file *file, void *data, int size, abi_int64 offset);
 int picket_open_wal(picket_file *database, picket_wal *wal);
 int picket_open_journal(picket_vfs *vfs, abi_file *database, picket_journal *journal);
 int picket_get_temporary_path(picket_vfs *vfs, char **path);
@@ -285,19 +327,18 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 
 // These take an operation and further fields of a picket_call. They evaluate to its result code,
 // or to SQLITE_IOERR in a forked child.
-#define CALL_GO(vfs, ...) picket_call_go(vfs, &(picket_call){.operation = __VA_ARGS__})
-#define CALL_FILE(file, ...)                                                                       \
-    picket_call_file(file,                                                                         \
-                     &(picket_call){.operation = __VA_ARGS__, .handle = (file)->state->handle})
+#define CALL_ENGINE(vfs, ...) picket_call_engine(vfs, &(picket_call){.operation = __VA_ARGS__})
+#define CALL_FILE(file, ...) picket_call_file(file, &(picket_call){.operation = __VA_ARGS__})
 
 // Accesses to a word that Go accesses with sync/atomic.
 #define LOAD(word) __atomic_load_n(&(word), __ATOMIC_SEQ_CST)
+#define STORE(word, value) __atomic_store_n(&(word), value, __ATOMIC_SEQ_CST)
 #define COMPARE_AND_SWAP(word, expected, value)                                                    \
     __atomic_compare_exchange_n(&(word), expected, value, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)
 
 // Reports whether the database's status has no flag, and has not changed during the transaction.
-static inline bool picket_is_current(const picket_file_state *state) {
-    return LOAD(state->database->status) == state->generation;
+static inline bool picket_is_current(const picket_file *file) {
+    return LOAD(file->shared->status) == file->state->generation;
 }
 
 #endif

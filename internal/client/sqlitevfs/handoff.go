@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 	"unsafe"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
 )
 
 // fallbackPollInterval applies if the runtime's poller has refused the eventfd.
@@ -31,8 +33,6 @@ type workerPool struct {
 	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
 	idleWorkers []chan *request
 }
-
-func isHandoffEnabled() bool { return requestQueue.descriptor >= 0 }
 
 // ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
 func ServeHandoffs() {
@@ -53,7 +53,7 @@ func ServeHandoffs() {
 		pool.startRequests()
 		return false
 	})
-	getLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
+	engine.GetLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
 	for range time.Tick(fallbackPollInterval) {
 		pool.startRequests()
 	}

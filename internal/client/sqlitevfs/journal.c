@@ -67,7 +67,8 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path) {
 static int open_spill(picket_journal *journal) {
     char *path = NULL; // It remains NULL if the default VFS names no directory.
     picket_get_temporary_path(journal->vfs, &path);
-    int code = CALL_GO(journal->vfs, OP_OPEN_SPILL, .data = path, .output = &journal->spill);
+    int code = CALL_ENGINE(journal->vfs, OP_OPEN_SPILL, .payload = path,
+                           .size = path != NULL ? strlen(path) : 0, .result = &journal->spill);
     journal->vfs->sqlite.free(path);
     journal->has_spill = code == ABI_OK;
     return code;
@@ -78,7 +79,7 @@ static int close_spill(picket_journal *journal) {
         return ABI_OK;
     }
     journal->has_spill = false;
-    return CALL_GO(journal->vfs, OP_CLOSE_SPILL, .handle = journal->spill);
+    return CALL_ENGINE(journal->vfs, OP_CLOSE_SPILL, .handle = journal->spill);
 }
 
 // After free alone, the pages would stay resident in the malloc arena of each thread.
@@ -91,9 +92,9 @@ static void release_pages(char *memory, size_t size) {
 static int spill_memory(picket_journal *journal) {
     int code = journal->has_spill ? ABI_OK : open_spill(journal);
     if (code == ABI_OK) {
-        code =
-            CALL_GO(journal->vfs, OP_WRITE_SPILL, .handle = journal->spill, .data = journal->memory,
-                    .size = journal->memory_size, .offset = journal->memory_offset);
+        code = CALL_ENGINE(journal->vfs, OP_WRITE_SPILL, .handle = journal->spill,
+                           .payload = journal->memory, .size = journal->memory_size,
+                           .offset = journal->memory_offset);
     }
     if (code != ABI_OK) {
         return code;
@@ -137,8 +138,8 @@ static int read_journal(abi_file *base, void *data, int size, abi_int64 offset) 
     abi_int64 overlap_offset = get_max(offset, journal->memory_offset);
     abi_int64 overlap_size = get_min(offset + size, get_memory_end(journal)) - overlap_offset;
     if (overlap_size < size && journal->has_spill && offset < journal->size) {
-        int code = CALL_GO(journal->vfs, OP_READ_SPILL, .handle = journal->spill, .output = data,
-                           .size = size, .offset = offset);
+        int code = CALL_ENGINE(journal->vfs, OP_READ_SPILL, .handle = journal->spill,
+                               .payload = data, .size = size, .offset = offset);
         if (code != ABI_OK) {
             return code;
         }
@@ -171,8 +172,8 @@ static int truncate_journal(abi_file *base, abi_int64 size) {
     }
     if (journal->has_spill) {
         int code = size == 0 ? close_spill(journal)
-                             : CALL_GO(journal->vfs, OP_TRUNCATE_SPILL, .handle = journal->spill,
-                                       .offset = size);
+                             : CALL_ENGINE(journal->vfs, OP_TRUNCATE_SPILL,
+                                           .handle = journal->spill, .offset = size);
         if (code != ABI_OK) { // This can follow a stored commit, which SQLITE_FULL would deny.
             return ABI_IOERR_TRUNCATE;
         }

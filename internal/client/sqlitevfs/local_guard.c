@@ -81,7 +81,8 @@ static void record_changes(file_guard *guard) {
 // a shared cache, the other frames of a WAL can be another connection's, which a read spills.
 static bool is_final_write(const file_guard *guard, const void *data, int size) {
     if (guard->is_wal) {
-        return size == WAL_FRAME_HEADER_SIZE && picket_is_commit_header(data);
+        return size == WAL_FRAME_HEADER_SIZE &&
+               picket_decode_frame_header(data).commit_page_count != 0;
     }
     return picket_has_irreversible_changes(guard->pager) &&
            !(guard->has_irreversible_changes && guard->data_version == guard->pager->iDataVersion);
@@ -98,7 +99,7 @@ static int write_guarded_file(abi_file *file, const void *data, int size, abi_in
     if (is_final_write(guard, data, size) &&
         picket_find_file(KEY_GUARDED_CONNECTION, (uintptr_t)get_connection(guard),
                          has_committable_changes) != NULL) {
-        return CALL_GO(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
+        return CALL_ENGINE(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
     record_changes(guard);
     return guard->original->xWrite(file, data, size, offset);
@@ -176,7 +177,7 @@ static file_guard *install_guard(picket_vfs *vfs, sqlite_pager *pager, abi_file 
 
 static int guard_database(picket_file *file, sqlite_pager *pager) {
     if (pager == NULL || picket_get_pager(file) == NULL) {
-        return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
+        return CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT);
     }
     file_guard *guard = install_guard(file->vfs, pager, pager->fd);
     if (guard == NULL) {

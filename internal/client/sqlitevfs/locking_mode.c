@@ -144,7 +144,7 @@ static int complete_hidden_ends(picket_file *file) {
             continue;
         }
         if (schema.pager == NULL) {
-            return CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT);
+            return CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT);
         }
         picket_reclaim_exclusive_mode(schema.file);
         if (schema.pager->eState == PAGER_READER) {
@@ -158,8 +158,8 @@ static int complete_hidden_ends(picket_file *file) {
 // Reports whether the next transaction can continue a hidden one. Its shared lock has kept every
 // commit of the process out, and the lease all others. The backup API could not restart.
 static bool can_keep_lock(picket_file *file) {
-    return !file->state->is_reader && file->state->level == ABI_LOCK_SHARED &&
-           picket_is_current(file->state) && picket_has_lease(file);
+    return !file->state->is_reader && file->state->claims.level == ABI_LOCK_SHARED &&
+           picket_is_current(file) && picket_has_lease(file);
 }
 
 // Each transaction starts by getting page 1, also if SQLite has it in its cache.
@@ -179,7 +179,7 @@ static int intercept_page_getter(picket_file *file, bool is_required) {
         return ABI_OK;
     }
     if (has_compile_option(file, "TEST")) {
-        return is_required ? CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT) : ABI_OK;
+        return is_required ? CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT) : ABI_OK;
     }
     file->original_getter = file->pager->xGet;
     file->pager->xGet = get_page;
@@ -200,7 +200,7 @@ int picket_suspend_exclusive_mode(picket_file *file) {
     sqlite_pager *pager = picket_get_pager(file);
     if (pager == NULL) { // That is safe only if set_exclusive_mode declines every way to set it.
         return has_foreign_main || has_compile_option(file, "DEFAULT_LOCKING_MODE=1")
-                   ? CALL_GO(file->vfs, OP_REFUSE_PAGER_LAYOUT)
+                   ? CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT)
                    : ABI_OK;
     }
     // sqlite3_deserialize can replace a Picket main database during the transaction.

@@ -95,7 +95,7 @@ static bool configure_writable_schema(picket_file *file, int value) {
 void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *);
 
 // code is SQLITE_IOERR or SQLITE_FULL.
-static int convert_failure(picket_file *file, picket_operation operation, int code) {
+static int convert_failure(picket_file *file, int operation, int code) {
     if (has_statement(file, is_rtree_estimate)) {
         if (picket_notify_hidden_rollback != NULL &&
             file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE) {
@@ -132,13 +132,13 @@ static int convert_failure(picket_file *file, picket_operation operation, int co
 static bool may_be_nested(const picket_call *call) {
     switch (call->operation) {
     case OP_WRITE_WAL:
-        return call->frame_header == NULL || !picket_is_commit_header(call->frame_header);
+        return call->frame.commit_page_count == 0;
     case OP_READ:
     case OP_READ_WAL:
     case OP_COUNT_FRAMES:
     case OP_WRITE:
     case OP_GET_SIZE:
-    case OP_CHECK_LEASE:
+    case OP_START_TRANSACTION:
     case OP_CHECK_HANDOVER:
     case OP_OPEN_WAL:
     case OP_LOCK_INDEX:
@@ -148,8 +148,11 @@ static bool may_be_nested(const picket_call *call) {
     }
 }
 
-int picket_call_file(picket_file *file, const picket_call *call) {
-    int code = picket_call_go(file->vfs, call), primary_code = code & 0xff;
+int picket_call_file(picket_file *file, picket_call *call) {
+    call->handle = file->handle;
+    call->queue = file->queue;
+    call->queue_capacity = file->queue_capacity;
+    int code = picket_call_engine(file->vfs, call), primary_code = code & 0xff;
     bool causes_rollback =
         (primary_code == ABI_IOERR && code != ABI_IOERR_SHORT_READ) || primary_code == ABI_FULL;
     return causes_rollback && file->connection != NULL && may_be_nested(call)

@@ -4,14 +4,12 @@
 // If OP_OPEN needs the role, it answers SQLITE_NOTFOUND. The file is then pending until
 // SQLITE_FCNTL_PDB names the connection, which is still part of SQLite's open.
 #include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "glue.h"
 #include "register.h"
-
-static void ignore_open(void) {}
-
-void (*picket_notify_open)(void) = ignore_open;
 
 static _Atomic pthread_t exiting_thread;
 
@@ -22,9 +20,52 @@ __attribute__((destructor)) static void record_exiting_thread(void) {
 typedef struct {
     abi_file base;
     picket_vfs *vfs;
-    picket_open_request request;
+    const char *name; // The argument of xOpen, which also holds the URI parameters.
+    int flags;        // Of OP_OPEN.
+    uint32_t main_handle;
     int code; // Of the failed open. SQLite ignores the result of SQLITE_FCNTL_PDB.
 } pending_file;
+
+// Returns the payload of OP_OPEN, which the caller frees, or NULL.
+static char *encode_uri(const pending_file *request, size_t *size) {
+    const abi_routines *sqlite = &request->vfs->sqlite;
+    char *payload;
+    FILE *stream = open_memstream(&payload, size);
+    if (stream == NULL) {
+        return NULL;
+    }
+    const char *name = request->name, *key;
+    int name_size = strcspn(name, (char[]){NAME_SUFFIX_SEPARATOR, '\0'});
+    bool has_failed = fprintf(stream, "%.*s%c", name_size, name, '\0') < 0;
+    for (int index = 0; (key = sqlite->uri_key(name, index)) != NULL; index++) {
+        has_failed |=
+            fprintf(stream, "%s%c%s%c", key, '\0', sqlite->uri_parameter(name, key), '\0') < 0;
+    }
+    if (fclose(stream) != 0 || has_failed) {
+        free(payload);
+        return NULL;
+    }
+    return payload;
+}
+
+// Changes file only if it succeeds.
+static int open_database(pending_file request, abi_file *file) {
+    size_t size;
+    char *payload = encode_uri(&request, &size);
+    if (payload == NULL) {
+        return ABI_IOERR_NOMEM;
+    }
+    abi_int64 handle;
+    picket_shared_memory memory;
+    int code =
+        CALL_ENGINE(request.vfs, OP_OPEN, .argument = request.flags, .handle = request.main_handle,
+                    .payload = payload, .size = size, .result = &handle, .memory = &memory);
+    free(payload);
+    if (code == ABI_OK) {
+        picket_initialize_database((picket_file *)file, request.vfs, request.name, handle, &memory);
+    }
+    return code;
+}
 
 static int close_pending(abi_file *base) { return ABI_OK; }
 
@@ -53,24 +94,24 @@ static void set_role(pending_file *file, sqlite3 *connection) {
         sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
     }
     if (picket_is_database(main_file) && !picket_is_inherited(((picket_file *)main_file)->vfs)) {
-        file->request.main_handle = &((picket_file *)main_file)->state->handle;
+        file->main_handle = ((picket_file *)main_file)->handle;
+        file->flags |= OPEN_HAS_MAIN;
     }
     // Under a VFS that wraps this one, only the name identifies the main file.
-    bool is_attached = picket_is_database(main_file) ||
-                       (main_name != NULL && strcmp(main_name, file->request.name) != 0);
-    file->request.role = is_attached ? ROLE_ATTACHED : ROLE_MAIN;
+    bool is_attached =
+        picket_is_database(main_file) || (main_name != NULL && strcmp(main_name, file->name) != 0);
+    file->flags |= is_attached ? OPEN_AS_ATTACHED : OPEN_AS_MAIN;
 }
 
 static int control_pending(abi_file *base, int opcode, void *argument) {
     if (opcode != ABI_FCNTL_PDB) {
         return ABI_NOTFOUND;
     }
-    pending_file file = *(pending_file *)base; // The open overwrites base.
-    set_role(&file, *(sqlite3 **)argument);
-    file.code = picket_open_database(file.vfs, &file.request, (picket_file *)base);
-    if (file.code != ABI_OK) {
-        *(pending_file *)base = file;
-        return file.code;
+    pending_file *file = (pending_file *)base;
+    set_role(file, *(sqlite3 **)argument);
+    int code = open_database(*file, base);
+    if (code != ABI_OK) {
+        return file->code = code;
     }
     return base->pMethods->xFileControl(base, opcode, argument);
 }
@@ -96,12 +137,14 @@ int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int
     picket_notify_open();
     picket_take_pending_name();
     picket_reserve_standard_descriptors();
-    picket_open_request request = {.sqlite = &vfs->sqlite, .name = name, .flags = flags};
-    request.is_in_destructor = pthread_equal(pthread_self(), exiting_thread);
-    int code = picket_open_database(vfs, &request, (picket_file *)file);
+    pending_file request = {{&methods}, vfs, name, .code = ABI_CANTOPEN};
+    request.flags = (flags & ABI_OPEN_CREATE ? OPEN_CREATES : 0) |
+                    (flags & ABI_OPEN_READWRITE ? 0 : OPEN_READ_ONLY) |
+                    (pthread_equal(pthread_self(), exiting_thread) ? OPEN_IN_DESTRUCTOR : 0);
+    int code = open_database(request, file);
     if (code != ABI_NOTFOUND) {
         return code;
     }
-    *(pending_file *)file = (pending_file){{&methods}, vfs, request, ABI_CANTOPEN};
+    *(pending_file *)file = request;
     return ABI_OK;
 }

@@ -30,23 +30,10 @@ sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char
     return is_known ? pager : NULL;
 }
 
-// Returns NULL for an unknown layout, and if no connection has opened file.
-sqlite_pager *picket_get_pager(picket_file *file) {
-    const char *schema;
-    if (file->pager == NULL && (schema = picket_find_schema(file)) != NULL) {
-        file->pager = picket_find_pager(file->vfs, *file->connection, schema);
-        // A VFS that wraps this one may have passed another name to xOpen.
-        if (file->pager != NULL) {
-            picket_set_file_key(file, KEY_JOURNAL_NAME, (uintptr_t)file->pager->zJournal);
-        }
-    }
-    return file->pager;
-}
-
 // Is for a database without a name. database is its file, which is at the same distance from every
-// Pager, or NULL if SQLite has not opened that schema. The result may be NULL.
-sqlite_pager *picket_find_temporary_pager(picket_file *file, abi_file *database) {
-    const sqlite_pager *own = picket_get_pager(file);
+// Pager, or NULL if SQLite has not opened that schema. own is the Pager of another database. It and
+// the result may be NULL.
+sqlite_pager *picket_find_temporary_pager(const sqlite_pager *own, abi_file *database) {
     if (own == NULL || database == NULL) {
         return NULL;
     }
@@ -73,7 +60,8 @@ void picket_enable_locking(picket_file *file) {
         pager->noLock = pager->tempFile = pager->exclusiveMode = pager->changeCountDone = 0;
         pager->eState = PAGER_OPEN;
         pager->eLock = ABI_LOCK_NONE;
-        CALL_FILE(file, OP_END_TRANSACTION); // The xFileSize of the open has begun a read.
+        // The xFileSize of the open has begun a read.
+        CALL_ENGINE(file->vfs, OP_END_TRANSACTION, .handle = file->handle);
     }
     file->has_enabled_locks = pager->noLock == 0;
 }

@@ -10,6 +10,10 @@
 #include "glue.h"
 #include "register.h"
 
+static void ignore_open(void) {}
+
+void (*picket_notify_open)(void) = ignore_open;
+
 static __thread bool has_pending_name; // From xFullPathname until xOpen.
 
 static int refuse_name(abi_vfs *base, const char *cause) {

@@ -1,4 +1,4 @@
-// The write queue of a file. queue.go applies it at the next call that depends on it.
+// The write queue of a file. The engine applies it at the next call that depends on it.
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
@@ -14,29 +14,30 @@ static bool reserve_capacity(picket_file *file, int size) {
     // A small queue stays in the processor's cache, and a large one saves hand-offs.
     int capacity =
         size <= RETAINED_CAPACITY || picket_are_calls_direct() ? RETAINED_CAPACITY : MAX_CAPACITY;
-    void *queue = size <= capacity ? realloc(file->state->queue, capacity) : NULL;
+    void *queue = size <= capacity ? realloc(file->queue, capacity) : NULL;
     if (queue != NULL) {
-        file->state->queue = queue;
+        file->queue = queue;
         file->queue_capacity = capacity;
     }
     return queue != NULL;
 }
 
-// Queues a write to the main file, or a WAL frame unless frame_header is NULL.
-bool picket_try_queue_write(picket_file *file, const void *frame_header, const void *data, int size,
-                            int64_t offset) {
+// Queues a write to the main file, or a WAL frame unless frame is NULL.
+bool picket_try_queue_write(picket_file *file, const picket_frame_header *frame, const void *data,
+                            int size, int64_t offset) {
     picket_file_state *state = file->state;
     int end = state->queue_size + sizeof(picket_queued_write) + size;
-    if (size % MIN_PAGE_SIZE != 0 || !picket_may_bypass_go(file) || !reserve_capacity(file, end)) {
+    if (size % MIN_PAGE_SIZE != 0 || !picket_may_bypass_engine(file) ||
+        !reserve_capacity(file, end)) {
         return false;
     }
-    picket_queued_write *write = (picket_queued_write *)((char *)state->queue + state->queue_size);
+    picket_queued_write *write = (picket_queued_write *)((char *)file->queue + state->queue_size);
     *write = (picket_queued_write){.offset = offset, .size = size};
     memcpy(write + 1, data, size);
     state->queue_size = end;
-    if (frame_header != NULL) {
-        memcpy(write->frame_header, frame_header, sizeof write->frame_header);
-        file->wal->state->has_written = true;
+    if (frame != NULL) {
+        write->frame = *frame;
+        state->has_frames = true;
     }
     return true;
 }
@@ -44,7 +45,7 @@ bool picket_try_queue_write(picket_file *file, const void *frame_header, const v
 // Precedes a WAL header or an appended frame at offset. If that replaces all queued frames, SQLite
 // has rolled them back to a savepoint, which no other call reveals.
 void picket_drop_replaced_frames(picket_file *file, int64_t offset) {
-    const picket_queued_write *first = file->state->queue;
+    const picket_queued_write *first = file->queue;
     if (file->state->queue_size > 0 && offset <= first->offset) {
         file->state->queue_size = 0;
     }
@@ -53,8 +54,8 @@ void picket_drop_replaced_frames(picket_file *file, int64_t offset) {
 // Frees the queue of a large transaction that has ended.
 void picket_trim_queue(picket_file *file) {
     if (file->queue_capacity > RETAINED_CAPACITY && file->state->queue_size == 0) {
-        free(file->state->queue);
-        file->state->queue = NULL;
+        free(file->queue);
+        file->queue = NULL;
         file->queue_capacity = 0;
     }
 }

@@ -15,7 +15,7 @@ enum {
     MAX_IMAGE_SIZE = 0x7fffff00,      // SQLite allocates no larger block.
 };
 
-// The pages of the main file, and then those of the WAL's frames.
+// The pages of the main file, and then those of the uncommitted frames.
 typedef struct {
     abi_int64 page_count, frame_count;
     char content[];
@@ -46,7 +46,7 @@ void picket_end_serialization(picket_file *file) {
 }
 
 static int read_pages(abi_file *source, char *output, int page_size, abi_int64 page_count,
-                      int first_offset, int stride) {
+                      abi_int64 first_offset, int stride) {
     for (abi_int64 index = 0; index < page_count; index++) {
         int code = source->pMethods->xRead(source, output + index * page_size, page_size,
                                            first_offset + index * stride);
@@ -62,8 +62,8 @@ static int copy_pages(picket_file *file) {
     int page_size = state->page_size;
     abi_int64 size = 0, frame_count = 0;
     int code = file->base.pMethods->xFileSize(&file->base, &size);
-    if (code == ABI_OK && file->wal != NULL) {
-        code = CALL_FILE(file, OP_COUNT_FRAMES, .output = &frame_count);
+    if (code == ABI_OK && file->state->has_frames) {
+        code = CALL_FILE(file, OP_COUNT_FRAMES, .result = &frame_count);
     }
     if (size > MAX_IMAGE_SIZE || file->vfs->sqlite.libversion_number() >= FIRST_CHECKING_VERSION) {
         size = frame_count = 0;
@@ -79,9 +79,12 @@ static int copy_pages(picket_file *file) {
         code = read_pages(&file->base, copy->content, page_size, page_count, 0, page_size);
     }
     if (code == ABI_OK) {
+        abi_int64 frame_size = WAL_FRAME_HEADER_SIZE + page_size;
         code = read_pages((abi_file *)file->wal, copy->content + page_count * page_size, page_size,
-                          frame_count, WAL_HEADER_SIZE + WAL_FRAME_HEADER_SIZE,
-                          WAL_FRAME_HEADER_SIZE + page_size);
+                          frame_count,
+                          WAL_HEADER_SIZE + WAL_FRAME_HEADER_SIZE +
+                              file->state->snapshot.frame_count * frame_size,
+                          frame_size);
     }
     state->is_reentered = false;
     if (code == ABI_OK) {
@@ -168,8 +171,8 @@ int picket_read_serialized(picket_file *file, bool is_wal, void *data, int size,
         return code;
     }
     const page_copy *copy = state->copy;
-    abi_int64 index =
-        is_wal ? (offset - WAL_HEADER_SIZE) / (WAL_FRAME_HEADER_SIZE + size) : offset / size;
+    abi_int64 index = is_wal ? picket_find_frame(size, offset) - file->state->snapshot.frame_count
+                             : offset / size;
     if (index >= (is_wal ? copy->frame_count : copy->page_count)) {
         return ABI_NOTFOUND;
     }

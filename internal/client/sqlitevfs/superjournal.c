@@ -10,28 +10,13 @@
 
 #include "glue.h"
 
-enum { MAGIC_SIZE = 8 };
-
 // Filters a write to a rollback journal. Only the record that names a super-journal ends in a write
 // of the magic alone. Without the magic, SQLite ignores the record and always rolls back.
 const void *picket_void_super_record(const void *data, int size) {
-    static const unsigned char magic[MAGIC_SIZE] = {0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7};
+    static const unsigned char magic[JOURNAL_MAGIC_SIZE] = {0xd9, 0xd5, 0x05, 0xf9,
+                                                            0x20, 0xa1, 0x63, 0xd7};
     static const unsigned char zeros[sizeof magic];
     return size == sizeof magic && memcmp(data, magic, size) == 0 ? zeros : data;
-}
-
-// Precedes a failure of the first phase. The rollback of an earlier database deletes a local
-// super-journal, and a temporary database whose journal names that file would then count as
-// committed. Only a rollback reads the record.
-void picket_void_temporary_records(picket_file *file) {
-    static const unsigned char zeros[MAGIC_SIZE];
-    for (picket_schema writer = {0}; picket_find_next_writer(file, &writer);) {
-        if (!writer.is_persistent && writer.pager != NULL && writer.pager->setSuper &&
-            writer.journal->pMethods != NULL) {
-            (void)writer.journal->pMethods->xWrite(writer.journal, zeros, MAGIC_SIZE,
-                                                   writer.pager->journalOff - MAGIC_SIZE);
-        }
-    }
 }
 
 static int write_local_journal(abi_file *journal, const void *data, int size, abi_int64 offset) {
@@ -95,7 +80,7 @@ static bool is_local_without_journal(const picket_schema *writer) {
 static int sync_super_journal(abi_file *base, int flags) {
     picket_super_journal *super = (picket_super_journal *)base;
     if (super->member == NULL) {
-        return CALL_GO(super->vfs, OP_REFUSE_LOCAL_COMMIT);
+        return CALL_ENGINE(super->vfs, OP_REFUSE_LOCAL_COMMIT);
     }
     picket_set_file_key(super->member, KEY_SUPER_JOURNAL_ID, parse_id(super->name));
     int changed_count = 0;

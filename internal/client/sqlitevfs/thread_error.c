@@ -1,10 +1,9 @@
-// The most recent error of each thread of the host. last_error.go has that of the process.
+// The most recent error of each thread of the host. The engine has that of the process.
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
 
 #include "glue.h"
-#include "register.h"
 
 // A thread-local array would exceed the static TLS that dlopen has to spare.
 static pthread_key_t error_key;
@@ -28,16 +27,10 @@ void picket_set_thread_error(const char *parts, int size) {
     }
 }
 
-char *picket_copy_last_error(void) {
-    const char *own = has_error_key ? pthread_getspecific(error_key) : NULL;
-    if (own != NULL && !picket_is_inherited(NULL)) {
-        return strdup(own);
-    }
-    char text[TEXT_CAPACITY];
-    int code = CALL_GO(NULL, OP_COPY_LAST_ERROR, .output = text, .size = sizeof text);
-    if (code != ABI_OK && !picket_is_inherited(NULL)) { // The runtime has failed to start.
-        own = has_error_key ? pthread_getspecific(error_key) : NULL;
-        return strdup(own != NULL ? own : "");
-    }
-    return strdup(code == ABI_OK ? text : picket_fork_message);
+const char *picket_get_thread_error(void) {
+    return has_error_key ? pthread_getspecific(error_key) : NULL;
+}
+
+void picket_log(picket_vfs *vfs, int code, const char *message) {
+    vfs->sqlite.log(code, "picket: %s", message);
 }

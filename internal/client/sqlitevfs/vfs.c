@@ -7,31 +7,7 @@
 #include "glue.h"
 #include "register.h"
 
-enum { MAX_PATH_SIZE = 1024, SECTOR_SIZE = 4096 };
-
-void picket_log(picket_vfs *vfs, int code, const char *message) {
-    vfs->sqlite.log(code, "picket: %s", message);
-}
-
-void picket_close_databases(void) { CALL_GO(NULL, OP_CLOSE_DATABASES); }
-
-int picket_sync_nothing(abi_file *file, int flags) { return ABI_OK; }
-
-int picket_truncate_nothing(abi_file *file, abi_int64 size) { return ABI_OK; }
-
-int picket_get_zero_size(abi_file *file, abi_int64 *size) {
-    *size = 0;
-    return ABI_OK;
-}
-
-int picket_get_sector_size(abi_file *file) { return SECTOR_SIZE; }
-
-// These flags remove journal syncs, journal header rewrites and the padding of WAL commits.
-int picket_get_characteristics(abi_file *file) {
-    return ABI_IOCAP_SAFE_APPEND | ABI_IOCAP_SEQUENTIAL | ABI_IOCAP_POWERSAFE_OVERWRITE;
-}
-
-int picket_ignore_control(abi_file *file, int opcode, void *argument) { return ABI_NOTFOUND; }
+enum { MAX_PATH_SIZE = 1024 };
 
 static abi_vfs *get_local(abi_vfs *base) { return ((picket_vfs *)base)->local; }
 

@@ -1,76 +1,85 @@
-// The sqlite3_io_methods of a WAL file. wal.go describes what it stores.
+// The sqlite3_io_methods of a WAL file. engine/wal.go describes what it stores.
 #include <stdlib.h>
 #include <string.h>
+#include <sys/param.h>
 
 #include "glue.h"
 #include "serialize.h"
 
-// https://www.sqlite.org/walformat.html#the_wal_index_file_format
-enum { REGION_FRAME_COUNT = 4096, INDEX_HEADER_WORD_COUNT = 34 };
-
 static int close_wal(abi_file *base) {
     picket_file *file = ((picket_wal *)base)->database;
     free(file->wal->page);
+    picket_free_index(&file->wal->index);
     file->wal = NULL;
     file->is_deferred = false;
-    int code = CALL_FILE(file, OP_CLOSE_WAL);
-    file->wal_close_count = picket_remove_wal_user(file);
+    abi_int64 close_count = 0;
+    int code = CALL_FILE(file, OP_CLOSE_WAL, .result = &close_count);
+    file->wal_close_count = close_count;
     return code;
+}
+
+// A statement that outlasts its connection's commit finds that commit's frames in the index. Their
+// pages are part of its snapshot now.
+static int read_committed_frame(picket_file *file, void *page, int size, abi_int64 frame_index) {
+    abi_int64 page_number = picket_get_indexed_page_number(&file->wal->index, frame_index);
+    int code = page_number == 0
+                   ? ABI_IOERR_READ
+                   : picket_read_database(&file->base, page, size, (page_number - 1) * size);
+    // A growing transaction can read the frame of a page that an earlier one has truncated. Its
+    // content is unused.
+    return code == ABI_IOERR_SHORT_READ ? ABI_OK : code;
 }
 
 static int read_wal(abi_file *base, void *data, int size, abi_int64 offset) {
     picket_file *file = ((picket_wal *)base)->database;
+    if (size % MIN_PAGE_SIZE != 0) { // SQLite is recomputing checksums.
+        memset(data, 0, size);
+        return ABI_OK;
+    }
+    abi_int64 frame_index = picket_find_frame(size, offset);
+    if (frame_index < file->state->snapshot.frame_count) {
+        return read_committed_frame(file, data, size, frame_index);
+    }
     int code = file->serialization == NULL ? ABI_NOTFOUND
                                            : picket_read_serialized(file, true, data, size, offset);
-    if (code != ABI_NOTFOUND) {
-        return code;
-    }
-    return picket_try_read_frame(file, data, size, offset)
-               ? ABI_OK
-               : CALL_FILE(file, OP_READ_WAL, .output = data, .size = size, .offset = offset);
+    return code != ABI_NOTFOUND
+               ? code
+               : CALL_FILE(file, OP_READ_WAL, .payload = data, .size = size, .offset = offset);
 }
 
 static int refuse_write(picket_wal *wal, int size, abi_int64 offset) {
-    return CALL_FILE(wal->database, OP_REFUSE_WAL_WRITE, .size = size, .offset = offset);
+    return CALL_FILE(wal->database, OP_REFUSE_WAL_WRITE, .argument = size, .offset = offset);
 }
 
-// Delivers the WAL header, or a new page for an uncommitted frame.
-static int overwrite_bytes(picket_wal *wal, const void *data, int size, abi_int64 offset) {
-    picket_file *file = wal->database;
-    wal->has_rewrite |= offset > 0;
-    return CALL_FILE(file, OP_WRITE_WAL, .data = data, .size = size, .offset = offset,
-                     .argument = COMMIT_NOW);
+// Delivers a new page for an uncommitted frame.
+static int rewrite_frame(picket_wal *wal, const void *page, int size, abi_int64 offset) {
+    wal->has_rewrite = true;
+    return CALL_FILE(wal->database, OP_WRITE_WAL, .payload = page, .size = size, .offset = offset);
 }
 
-// After the commit frame, SQLite allocates to recompute checksums, and for a new region of the
-// index.
-static bool may_allocate(const picket_wal *wal, int page_size, abi_int64 offset) {
-    abi_int64 frame_index = offset / (WAL_FRAME_HEADER_SIZE + page_size);
-    return wal->has_rewrite ||
-           (frame_index + INDEX_HEADER_WORD_COUNT) / REGION_FRAME_COUNT >= wal->region_count;
-}
-
-static int append_frame(picket_wal *wal, const void *header, const void *page, int size) {
+static int append_frame(picket_wal *wal, picket_frame_header header, const void *page, int size) {
     picket_file *file = wal->database;
     abi_int64 offset = wal->held_offset;
     wal->held_offset = 0;
     wal->needs_second_half = false;
     picket_drop_replaced_frames(file, offset);
-    picket_commit_mode mode =
-        picket_is_commit_header(header)
-            ? picket_choose_wal_commit_mode(file, may_allocate(wal, size, offset))
-            : COMMIT_NOW;
-    bool is_queued = !picket_is_commit_header(header) &&
-                     picket_try_queue_write(file, header, page, size, offset);
-    int code = is_queued ? ABI_OK
-                         : CALL_FILE(file, OP_WRITE_WAL, .frame_header = header, .data = page,
-                                     .size = size, .offset = offset, .argument = mode,
-                                     .has_successor = !picket_is_commit_header(header));
-    if (picket_is_commit_header(header)) {
+    int region = picket_find_index_region(picket_find_frame(size, offset));
+    wal->index.used_region_count = MAX(wal->index.used_region_count, region + 1);
+    // After the commit frame, SQLite allocates to recompute checksums, and for a new region of the
+    // index.
+    bool may_allocate = wal->has_rewrite || region >= wal->index.region_count;
+    bool is_commit = header.commit_page_count != 0;
+    int mode = is_commit ? picket_choose_wal_commit_mode(file, may_allocate) : COMMIT_NOW;
+    bool is_queued = !is_commit && picket_try_queue_write(file, &header, page, size, offset);
+    int code = is_queued
+                   ? ABI_OK
+                   : CALL_FILE(file, OP_WRITE_WAL, .frame = header, .payload = page, .size = size,
+                               .offset = offset, .argument = mode, .has_successor = !is_commit);
+    if (is_commit) {
         picket_trim_queue(file);
     }
     if (code == ABI_OK) {
-        wal->uncommitted_end = picket_is_commit_header(header) ? 0 : offset + size;
+        wal->uncommitted_end = is_commit ? 0 : offset + size;
     }
     if (code == ABI_OK && mode == COMMIT_DEFERRED) {
         picket_defer_commit(file);
@@ -78,9 +87,9 @@ static int append_frame(picket_wal *wal, const void *header, const void *page, i
     return code;
 }
 
-static int write_frame_header(picket_wal *wal, const void *header, abi_int64 offset) {
+static int write_frame_header(picket_wal *wal, picket_frame_header header, abi_int64 offset) {
     // A header reads as zeros, so this is a rewrite of its checksum, which only recovery would use.
-    if (!picket_is_nonzero(header) && !picket_is_commit_header(header)) {
+    if (header.page_number == 0 && header.commit_page_count == 0) {
         return ABI_OK;
     }
     abi_int64 page_offset = offset + WAL_FRAME_HEADER_SIZE;
@@ -90,7 +99,7 @@ static int write_frame_header(picket_wal *wal, const void *header, abi_int64 off
     if (wal->order == ORDER_PAGE_FIRST || wal->needs_second_half) {
         return refuse_write(wal, WAL_FRAME_HEADER_SIZE, offset);
     }
-    memcpy(wal->header, header, WAL_FRAME_HEADER_SIZE);
+    wal->header = header;
     wal->order = ORDER_HEADER_FIRST;
     wal->held_offset = page_offset;
     wal->needs_second_half = true;
@@ -111,7 +120,7 @@ static int hold_page(picket_wal *wal, const void *page, int size, abi_int64 offs
     wal->held_offset = offset;
     // Only a header that follows tells an append after a rollback from a rewrite.
     wal->needs_second_half = offset >= wal->uncommitted_end;
-    return wal->needs_second_half ? ABI_OK : overwrite_bytes(wal, page, size, offset);
+    return wal->needs_second_half ? ABI_OK : rewrite_frame(wal, page, size, offset);
 }
 
 static int write_frame_page(picket_wal *wal, const void *page, int size, abi_int64 offset) {
@@ -125,22 +134,23 @@ static int write_frame_page(picket_wal *wal, const void *page, int size, abi_int
     if (wal->order != ORDER_HEADER_FIRST) {
         return hold_page(wal, page, size, offset);
     }
-    return offset < wal->uncommitted_end ? overwrite_bytes(wal, page, size, offset)
+    return offset < wal->uncommitted_end ? rewrite_frame(wal, page, size, offset)
                                          : refuse_write(wal, size, offset);
 }
 
-// SQLite appends a frame in two writes, which Go receives as one: the header and then the page, or
-// from 3.55 on the reverse. The first frame sets the order. A write that fits neither that order
-// nor a rewrite makes the database fail.
+// SQLite appends a frame in two writes, which the engine receives as one: the header and then the
+// page, or from 3.55 on the reverse. The first frame sets the order. A write that fits neither that
+// order nor a rewrite makes the database fail.
 static int dispatch_write(picket_wal *wal, const void *data, int size, abi_int64 offset) {
     picket_drop_page_copy(wal->database);
     if (offset == 0) {
         wal->uncommitted_end = 0;
         picket_drop_replaced_frames(wal->database, offset);
-        return overwrite_bytes(wal, data, size, offset);
+        return ABI_OK; // Only recovery would read the header.
     }
-    return size == WAL_FRAME_HEADER_SIZE ? write_frame_header(wal, data, offset)
-                                         : write_frame_page(wal, data, size, offset);
+    return size == WAL_FRAME_HEADER_SIZE
+               ? write_frame_header(wal, picket_decode_frame_header(data), offset)
+               : write_frame_page(wal, data, size, offset);
 }
 
 static int write_wal(abi_file *base, const void *data, int size, abi_int64 offset) {
@@ -152,7 +162,7 @@ static int write_wal(abi_file *base, const void *data, int size, abi_int64 offse
     return code;
 }
 
-// SQLite needs the size only to recover a WAL, and a WAL is empty when its first user opens it.
+// SQLite needs the size only to recover a WAL, which a valid index header prevents.
 static const abi_io_methods methods = {
     .iVersion = 1,
     .xClose = close_wal,
@@ -168,19 +178,22 @@ static const abi_io_methods methods = {
 };
 
 int picket_open_wal(picket_file *database, picket_wal *wal) {
-    int code = picket_add_wal_user(database);
+    picket_wal_index index = {0};
+    int code = picket_map_index_region(&index, 0) != NULL ? ABI_OK : ABI_IOERR_NOMEM;
+    if (code == ABI_OK && database->is_exclusive) {
+        code = picket_hold_level(database, ABI_LOCK_EXCLUSIVE);
+    }
+    if (code == ABI_OK) {
+        code = CALL_FILE(database, OP_OPEN_WAL);
+    }
     if (code != ABI_OK) {
+        picket_free_index(&index);
         return code;
     }
-    picket_wal_handle_state *state;
-    code = CALL_FILE(database, OP_OPEN_WAL, .output = &state);
-    if (code != ABI_OK) {
-        picket_remove_wal_user(database);
-        return code;
-    }
+    picket_write_index_header(&index, &database->state->snapshot);
     *wal = (picket_wal){.base.pMethods = &methods,
                         .database = database,
-                        .state = state,
+                        .index = index,
                         .is_exclusive = database->is_exclusive};
     database->wal = wal;
     return ABI_OK;

@@ -7,7 +7,7 @@ import (
 )
 
 // SharedState lets code outside the Go runtime read a volume's cached blocks, until Close.
-// sqlitevfs/shared.h depends on its layout.
+// sqlitevfs/cache.h depends on its layout.
 type SharedState struct {
 	Cache                         *blockcache.SharedIndex
 	CacheNamespace, CacheHitCount *atomic.Uint64

@@ -11,7 +11,7 @@
 //
 // A commit passes these locks. The holder of one may wait only for those further down.
 //
-//  1. sqlitevfs.Database.commitMutex serializes the transactions of a volume.
+//  1. engine.Database.commitMutex serializes the transactions of a volume.
 //  2. checkpointer.running is held for a checkpoint, and for the commit of a bulk load.
 //  3. logwriter.Writer.lock is held from the choice of a record's LSN to its quorum.
 //  4. A connection's read lock in package transport is held while a reply completes its request.

@@ -1,0 +1,324 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/client/btree"
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+var (
+	// errRecentOutage is not reported, so that the cause remains the last error.
+	errRecentOutage  = errors.New("the cluster was unavailable earlier in the transaction")
+	errPagerLayout   = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without ATTACH and without SQLITE_DEFAULT_LOCKING_MODE=1")
+	errJournalOff    = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
+	errTwoDatabases  = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
+	errAttachOrder   = errors.New("the commit would not be atomic, because the transaction has changed a spilled temporary or a memdb database that follows the Picket database: run ATTACH '' first, or that of the memdb database")
+	errStoredCommit  = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
+	errSavedSnapshot = errors.New("sqlite3_snapshot_open is declined: old pages are kept only for open transactions")
+	errUnlocked      = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
+
+	errCallOrder      = fmt.Errorf("%w: SQLite or a VFS that wraps picket used an unknown call order", quorum.ErrFailed)
+	errUnstoredCommit = fmt.Errorf("%w: it completed a commit that is not stored", errCallOrder)
+)
+
+// getRefusal returns nil for a mode that allows the commit.
+func getRefusal(mode engineabi.CommitMode) error {
+	switch mode {
+	case engineabi.CommitRefused:
+		return errTwoDatabases
+	case engineabi.CommitMisordered:
+		return errAttachOrder
+	default:
+		return nil
+	}
+}
+
+// file is one connection's view of a main database file. SQLite serializes its calls.
+//
+// In the rollback modes, writes accumulate in a volume transaction. sqlitevfs/commit.c decides when that is committed.
+type file struct {
+	database    *Database
+	state       engineabi.FileState
+	transaction *volume.Transaction // Nil unless there are uncommitted writes.
+	wal         *walHandle          // Nil in the rollback modes.
+	queue       []byte              // Call.Queue of the running call.
+	queueError  error               // See applyQueue.
+	prefetcher  btree.Prefetcher
+	readState
+	// isCacheStale lasts until SQLite has read the change counter.
+	isCacheStale bool
+	// hasOutage lasts from a call that has waited for the cluster in vain to the end of its transaction. See endOutage.
+	hasOutage bool
+	// hasUnknownCommit lasts from the connection's commit with an unknown outcome to its next transaction.
+	hasUnknownCommit bool
+
+	lastError error
+	// failure fails this connection alone, until it is closed.
+	failure error
+
+	readFailureCount uint64
+}
+
+// checkLease fails at once for the rest of a transaction that has met an outage, above all for its rollback, which would
+// otherwise wait for the cluster again.
+func (f *file) checkLease() error {
+	if f.hasOutage {
+		return errRecentOutage
+	}
+	if f.wal != nil && f.wal.hasRevokedSnapshot {
+		return errRevokedSnapshot
+	}
+	if err := f.continueTransaction(); err != nil {
+		return err
+	}
+	return f.database.CheckLease()
+}
+
+func (f *file) getFailure() error { return cmp.Or(f.database.GetFailure(), f.failure) }
+
+func (f *file) close() error {
+	f.database.removeConnection(f)
+	return f.database.Release()
+}
+
+// publishState ends each call of f. The call after an error goes to the engine, which has the rules for it.
+func (f *file) publishState(hasFailed bool) {
+	hasUnfinishedCommit := f.wal != nil && (f.wal.deferredSize > 0 || f.wal.hasRevokedSnapshot || f.wal.commitError != nil)
+	f.state.HasTransaction = f.transaction != nil || f.wal == nil && f.state.QueueSize > 0
+	hasDiscardedPages := f.state.HasUnsyncedPages && !f.state.HasTransaction
+	f.state.NeedsEngine = hasDiscardedPages || hasFailed || f.failure != nil || f.hasOutage || f.state.HasFailedRead ||
+		hasUnfinishedCommit || f.queueError != nil || f.isCacheStale && !f.database.isReader
+}
+
+func (f *file) read(data []byte, offset int64) (err error) {
+	if offset == engineabi.ChangeCounterOffset {
+		f.endOutage(false)
+	}
+	if f.database.isReader {
+		if isFilled, err := f.interceptRead(data, offset); isFilled || err != nil {
+			return err
+		}
+	}
+	if offset == engineabi.ChangeCounterOffset && f.wal == nil && f.isInterrupted() {
+		err = f.startTransaction()
+	} else {
+		err = f.checkLease()
+	}
+	if err != nil || offset == engineabi.ChangeCounterOffset && f.reportStaleCache(data) {
+		return err
+	}
+	if f.wal == nil {
+		if err := f.applyQueue(); err != nil {
+			return err
+		}
+	}
+	f.reportReads()
+	f.prefetcher.PrepareRead(f.database.volume, offset)
+	switch {
+	case f.transaction != nil:
+		err = readPadded(f.transaction, data, offset)
+	case f.hasSnapshot():
+		err = f.readSnapshot(data, offset)
+	default:
+		err = readPadded(f.database.volume, data, offset)
+	}
+	if err == nil {
+		if f.recordPageRead(data, offset); offset == 0 {
+			f.replaceCookie(data)
+		}
+	}
+	return err
+}
+
+// finishRead returns the result of a read that has ended with err. The count of failures reveals those that sqlite3_serialize ignores.
+func (f *file) finishRead(err error) error {
+	if (err == nil || isShortRead(err)) && f.isInterrupted() {
+		err = errInterrupted // The data may be from a commit that was settled during the read.
+	}
+	if err != nil && !isShortRead(err) {
+		f.readFailureCount++
+		f.state.HasFailedRead = true
+		// No lock protects the read of the header during an open. A handover cancels it, which looks like an outage.
+		if failure := f.database.checkHandover(); errors.Is(failure, quorum.ErrHandedOver) {
+			return failure
+		}
+	}
+	return err
+}
+
+// getSize cannot fail, because a rollback needs it before it reaches the write that ends a failed queue.
+func (f *file) getSize() int64 {
+	size := f.database.volume.GetSize()
+	if f.transaction != nil {
+		size = f.transaction.GetSize()
+	}
+	if f.hasSnapshot() {
+		size = f.state.Snapshot.Size
+	}
+	if f.wal == nil {
+		for write := range f.listQueuedWrites {
+			size = max(size, write.Offset+int64(len(write.data)))
+		}
+	}
+	return size
+}
+
+func (f *file) write(data []byte, offset int64) error {
+	if f.wal != nil {
+		return fmt.Errorf("%w: a write at database offset %d in WAL mode", errCallOrder, offset)
+	}
+	err := f.drainQueue()
+	if err == nil {
+		err = f.writeTransaction(data, offset)
+	}
+	return f.discardOnError(err)
+}
+
+func (f *file) writeTransaction(data []byte, offset int64) error {
+	err := f.beginTransaction()
+	if err == nil {
+		_, err = f.transaction.WriteAt(data, offset)
+	}
+	return err
+}
+
+func (f *file) truncate(size int64) error {
+	if f.wal != nil {
+		return fmt.Errorf("%w: a truncation to %d bytes in WAL mode", errCallOrder, size)
+	}
+	err := f.drainQueue()
+	if err == nil {
+		err = f.beginTransaction()
+	}
+	if err == nil {
+		err = f.transaction.Truncate(size)
+	}
+	return f.discardOnError(err)
+}
+
+func (f *file) beginTransaction() error {
+	if f.transaction != nil {
+		return nil
+	}
+	if err := f.checkLease(); err != nil {
+		return err
+	}
+	if f.state.Claims.Level.Load() != engineabi.SQLiteLockExclusive {
+		return errUnlocked
+	}
+	f.transaction = f.database.volume.Begin()
+	return nil
+}
+
+func (f *file) checkSynced() error {
+	if f.state.HasUnsyncedPages {
+		return f.discardOnError(errUnstoredCommit)
+	}
+	return nil
+}
+
+// syncTransaction handles a call that precedes the second phase of a commit.
+func (f *file) syncTransaction(mode engineabi.CommitMode, sizeLimit int64) error {
+	if err := f.drainQueue(); err != nil {
+		return f.discardOnError(err)
+	}
+	if f.transaction == nil {
+		return f.checkSynced() // The close of the journal may have discarded the pages.
+	}
+	f.state.HasUnsyncedPages = false
+	if err := getRefusal(mode); err != nil || mode == engineabi.CommitDeferred {
+		return f.discardOnError(err)
+	}
+	if err := f.truncateFreedPages(sizeLimit); err != nil {
+		return f.discardOnError(err)
+	}
+	return f.commit()
+}
+
+// truncateFreedPages anticipates the truncation that SQLite leaves to the second phase.
+func (f *file) truncateFreedPages(sizeLimit int64) error {
+	switch {
+	case sizeLimit == engineabi.UnknownSizeLimit:
+		return errPagerLayout
+	case sizeLimit < f.transaction.GetSize():
+		return f.transaction.Truncate(sizeLimit)
+	default:
+		return nil
+	}
+}
+
+func (f *file) commit() error {
+	if err := f.drainQueue(); err != nil || f.transaction == nil {
+		return f.discardOnError(err)
+	}
+	transaction := f.transaction
+	f.transaction = nil
+	f.database.commitMutex.Lock()
+	defer f.database.commitMutex.Unlock()
+	return f.database.commitLocked(transaction)
+}
+
+// discardOnError returns err. SQLite abandons its transaction after a failed
+// write, but may be unable to play back the journal.
+func (f *file) discardOnError(err error) error {
+	if err != nil {
+		f.state.HasUnsyncedPages = false
+		f.discardTransaction()
+	}
+	return err
+}
+
+func (f *file) discardTransaction() {
+	f.dropQueue()
+	if f.transaction != nil {
+		f.transaction.Rollback()
+		f.transaction = nil
+	}
+}
+
+// endTransaction precedes an unlock. SQLite keeps its shared lock after a complete commit or rollback, but not after an error.
+func (f *file) endTransaction(keepsSharedLock bool) (err error) {
+	if keepsSharedLock {
+		err = f.checkSynced()
+	} else {
+		f.endRead()
+	}
+	if f.wal != nil && !keepsSharedLock {
+		f.wal.hasRevokedSnapshot = false
+	}
+	f.state.HasUnsyncedPages = false
+	f.endOutage(keepsSharedLock)
+	f.discardTransaction()
+	return err
+}
+
+func (f *file) runPragma(name string) (string, error) {
+	switch strings.ToLower(name) {
+	case "picket_last_error":
+		return describeError(f.lastError), nil
+	case "picket_read_failure_count":
+		return fmt.Sprint(f.readFailureCount), nil
+	case "picket_drop_cache":
+		f.database.volume.DropCache()
+		return "ok", nil
+	case "picket_metrics":
+		return FormatMetrics(), nil
+	case "picket_status":
+		return encodeStatus(f.database.volume.GetStatus())
+	default:
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_metrics, picket_drop_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
+	}
+}
+
+func describeError(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
+}

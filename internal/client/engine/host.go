@@ -1,0 +1,18 @@
+package engine
+
+import "os"
+
+// Host describes the process in which the engine runs.
+type Host struct {
+	// GetVariable reads the environment.
+	GetVariable func(name string) string
+	// AreCallsDirect reports whether a call runs on SQLite's own thread.
+	AreCallsDirect func() bool
+	// CountLiteralURIs returns the number of local files that were refused because their names are Picket URIs.
+	CountLiteralURIs func() uint64
+}
+
+var host = Host{os.Getenv, func() bool { return false }, func() uint64 { return 0 }}
+
+// SetHost replaces the default, which suits a program without SQLite. It must precede every other use of the package.
+func SetHost(replacement Host) { host = replacement }

@@ -1,0 +1,89 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+)
+
+// errRoleUnknown asks the glue to repeat the request with the database's role.
+var errRoleUnknown = errors.New("the open depends on whether the database is attached")
+
+var errInheritedVFS = errors.New("ATTACH and VACUUM INTO create a database only with their own vfs parameter")
+
+// uriNameEscaper encodes a name for a URI in a SQL string literal.
+var uriNameEscaper = strings.NewReplacer("%", "%25", "?", "%3F", "#", "%23", "'", "%27")
+
+// addSpellings adds to err the two URIs that a name without a vfs parameter can mean.
+func addSpellings(err error, name string) error {
+	return fmt.Errorf("%w; write 'file:%[2]s?vfs=unix' for a local file, or 'file:%[2]s?vfs=picket' for a Picket database",
+		err, uriNameEscaper.Replace(name))
+}
+
+// openError is an error of OpOpen. It is the process's last error already, and has result codes of its own.
+type openError struct{ error }
+
+func decodeOpenRequest(c Call) OpenRequest {
+	fields := strings.Split(string(c.Payload), "\x00")
+	request := OpenRequest{
+		Name: fields[0], Parameters: url.Values{}, Creates: c.Argument&engineabi.OpenCreates != 0,
+		IsReadOnly: c.Argument&engineabi.OpenReadOnly != 0, isInDestructor: c.Argument&engineabi.OpenInDestructor != 0,
+	}
+	for fields = fields[1:]; len(fields) >= 2; fields = fields[2:] {
+		request.Parameters.Add(fields[0], fields[1])
+	}
+	return request
+}
+
+func (s *Session) openFile(c Call) error {
+	request := decodeOpenRequest(c)
+	database, err := s.acquireForFile(request, c)
+	if err != nil {
+		return openError{err}
+	}
+	f := &file{database: database}
+	if err := database.addConnection(f); err != nil {
+		return openError{request.recordError(errors.Join(err, database.Release()))}
+	}
+	c.Result = int64(s.files.addValue(f))
+	return nil
+}
+
+// acquireForFile is Acquire for an xOpen.
+func (s *Session) acquireForFile(request OpenRequest, c Call) (*Database, error) {
+	if request.Parameters.Has("vfs") || !request.Creates || request.isReader() || c.Argument&engineabi.OpenAsMain != 0 {
+		return Acquire(context.Background(), request)
+	}
+	if c.Argument&engineabi.OpenAsAttached == 0 {
+		return acquireNonEmpty(request)
+	}
+	err := request.recordError(addSpellings(errInheritedVFS, request.Name))
+	if c.Argument&engineabi.OpenHasMain != 0 {
+		s.files.getValue(c.Handle).lastError = err
+	}
+	return nil, err
+}
+
+// acquireNonEmpty returns errRoleUnknown for a missing or empty database, either of which VACUUM INTO would fill.
+func acquireNonEmpty(request OpenRequest) (*Database, error) {
+	request.Creates = false
+	database, err := processRegistry.acquireDatabase(context.Background(), request)
+	switch {
+	case errors.Is(err, quorum.ErrNotFound):
+		return nil, errRoleUnknown
+	case err != nil && GetOpenResultCode(err) == engineabi.SQLiteCantOpen:
+		return nil, request.recordError(addSpellings(err, request.Name))
+	case err != nil:
+		return nil, request.recordError(err)
+	case database.volume.GetSize() == 0:
+		_ = database.Release() // The next open waits for a lease that was not released.
+		return nil, errRoleUnknown
+	default:
+		return database, nil
+	}
+}

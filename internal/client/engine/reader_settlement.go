@@ -1,0 +1,52 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"sync"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+// unsettledCommits maps a databaseKey to the process's *unknownCommit, until a settlement or an open has fixed its outcome.
+// An entry outlasts the close of its Database.
+var unsettledCommits sync.Map
+
+// settleOwnCommit precedes each transaction of a reader. A reader takes a record that a majority
+// lacks for absent, whereas the process's next write could still adopt it.
+func (d *Database) settleOwnCommit() error {
+	commit, isUnsettled := unsettledCommits.Load(d.key)
+	if !isUnsettled || d.isSnapshot {
+		return nil
+	}
+	// A writer that reconnects meanwhile joins this open, and keeps its lease.
+	request := OpenRequest{Name: d.key.name, Parameters: url.Values{
+		configParameter:       {processRegistry.findConfigPath(d.key.manager)},
+		ownerAddressParameter: {commit.(*unknownCommit).ownerAddress},
+	}}
+	switch owner, err := processRegistry.acquireDatabase(context.Background(), request); {
+	case err == nil:
+		_ = owner.Release() // The next open waits for a lease that was not released.
+	case errors.Is(err, quorum.ErrLocked), errors.Is(err, quorum.ErrNotFound): // Another process has opened the database.
+	default:
+		// The reader itself has not failed, so the chain omits ErrFailed.
+		return fmt.Errorf("%w: settle the process's commit with an unknown outcome: %s", quorum.ErrUnavailable, err.Error())
+	}
+	unsettledCommits.CompareAndDelete(d.key, commit)
+	return nil
+}
+
+// findConfigPath returns one of the paths for which getManager returns manager.
+func (r *registry) findConfigPath(manager *volume.Manager) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for path, candidate := range r.managersByPath {
+		if candidate == manager {
+			return path
+		}
+	}
+	return ""
+}

@@ -1,0 +1,113 @@
+// Package engine implements SQLite's main database file on top of volumes: its transactions, locks and snapshots.
+//
+// Only that file is stored in the cluster. A rollback journal or a WAL belongs to one connection, disappears with its handle,
+// and is never needed for recovery. The connections to a database share a Database, which holds the lease.
+//
+// The glue, which is the C code of package sqlitevfs, receives SQLite's callbacks. It reaches the engine only
+// through package engineabi and a transport, which calls a Session. The engine itself needs no cgo.
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+)
+
+// Session has the files that one process has opened. Its zero value is ready for use.
+type Session struct {
+	files handleTable[file]
+	// spillFiles holds the parts of journals and temporary files that the glue does not keep in memory.
+	spillFiles handleTable[spillfile.File]
+}
+
+// Call is a message with the memory that it refers to. Nothing else may change that memory during ServeCall.
+type Call struct {
+	*engineabi.Message
+	Payload []byte
+	// Queue is the file's write queue. It has at least FileState.QueueSize bytes.
+	Queue []byte
+}
+
+func (c Call) getFlag() bool { return c.Argument != 0 }
+
+func (c Call) getText() string {
+	text, _, _ := bytes.Cut(c.Payload, []byte{0})
+	return string(text)
+}
+
+// setText stores text with a final NUL, truncated to the payload's size.
+func (c Call) setText(text string) { c.Payload[copy(c.Payload[:len(c.Payload)-1], text)] = 0 }
+
+// Reply is the outcome of a Call.
+type Reply struct {
+	// Code is a result code of SQLite.
+	Code int
+	// Cause is nil, or the error to log with Code.
+	Cause error
+}
+
+// SharedMemory is what a transport makes accessible to the glue, from OpOpen to OpClose.
+type SharedMemory struct {
+	File     *engineabi.FileState
+	Database *engineabi.DatabaseState
+	Volume   volume.SharedState
+}
+
+// GetSharedMemory takes the result of an OpOpen.
+func (s *Session) GetSharedMemory(handle uint32) SharedMemory {
+	f := s.files.getValue(handle)
+	return SharedMemory{&f.state, &f.database.state, f.database.volume.GetSharedState()}
+}
+
+// ServeCall runs c, which can block, and translates its error or panic. Calls of different files may overlap.
+func (s *Session) ServeCall(c Call) (reply Reply) {
+	var f *file
+	errorCode := engineabi.SQLiteIOErr
+	defer panics.Recover(func(err error) {
+		reply = convertError(f, errorCode, fmt.Errorf("%w: %w", quorum.ErrFailed, err))
+	})
+	selected := &handlers[c.Operation]
+	if errorCode = selected.errorCode; selected.serveFile == nil {
+		return convertError(nil, errorCode, selected.serve(s, c))
+	}
+	f = s.files.getValue(c.Handle)
+	if c.Operation == engineabi.OpClose {
+		defer s.files.removeValue(c.Handle)
+	}
+	f.queue = c.Queue
+	reply = convertError(f, errorCode, selected.serveFile(f, c))
+	f.queue = nil
+	f.publishState(reply.Code != engineabi.SQLiteOK)
+	return reply
+}
+
+// convertError records err, unless it is nil or an ordinary answer. f is nil unless the call concerns a main database file.
+func convertError(f *file, defaultCode int, err error) Reply {
+	if err == nil {
+		return Reply{}
+	}
+	switch failedOpen, isOpenError := errors.AsType[openError](err); {
+	case isOpenError && errors.Is(failedOpen.error, errRoleUnknown):
+		return Reply{Code: engineabi.SQLiteNotFound}
+	case isOpenError:
+		return Reply{GetOpenResultCode(failedOpen.error), failedOpen.error}
+	case errors.Is(err, errBusy):
+		return Reply{Code: engineabi.SQLiteBusy}
+	case errors.Is(err, errRecentOutage):
+		return Reply{Code: defaultCode}
+	case isShortRead(err):
+		return Reply{Code: engineabi.SQLiteIOErrShortRead}
+	case f == nil:
+		return Reply{getResultCode(err, defaultCode), setLastError(err)}
+	default:
+		f.lastError = f.database.recordError(err)
+		f.recordOutage(err)
+		return Reply{getResultCode(err, defaultCode), f.lastError}
+	}
+}

@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+var (
+	errAbandonedCommit = fmt.Errorf("%w: SQLite reported an error, such as SQLITE_NOMEM, for a commit that is stored", quorum.ErrFailed)
+	errRevokedSnapshot = errors.New("the statement has outlasted a failed commit: reset it")
+)
+
+// checkWriter asserts that the connection has the write lock, and that its snapshot is the head.
+func (h *walHandle) checkWriter() error {
+	writer, headNumber := h.database.state.Locks.WALWriter.Load(), h.database.state.CommitNumber.Load()
+	if writer != h.state.Holder*engineabi.HolderUnit+engineabi.SQLiteLockReserved || h.state.Snapshot.CommitNumber != headNumber {
+		return fmt.Errorf("%w: connection %d writes after commit %d, but the lock word is %d and the last commit %d",
+			errCallOrder, h.state.Holder, h.state.Snapshot.CommitNumber, writer, headNumber)
+	}
+	return nil
+}
+
+// advanceSnapshotLocked moves the writer's transaction to the head that it has published.
+func (h *walHandle) advanceSnapshotLocked(head engineabi.Snapshot) {
+	h.state.Snapshot = head
+	h.state.Claims.CommitNumber.Store(head.CommitNumber)
+}
+
+// commit makes the frames durable, with a database of size bytes, and then visible to the other connections.
+func (h *walHandle) commit(size int64) error {
+	d := h.database
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	if err := cmp.Or(d.GetFailure(), h.checkWriter()); err != nil {
+		return err
+	}
+	// A sole connection saves no versions. Otherwise its VACUUM would download and spill the whole database.
+	d.connections.unversionedCommitMutex.Lock()
+	savesVersions := d.countWALConnections() > 1
+	if savesVersions {
+		d.connections.unversionedCommitMutex.Unlock()
+	} else {
+		defer d.connections.unversionedCommitMutex.Unlock()
+	}
+	commitNumber := h.state.Snapshot.CommitNumber + 1
+	err := h.prepareChanges(commitNumber, size, savesVersions)
+	if err == nil {
+		err = h.storeFrames(size)
+	}
+	if err != nil {
+		d.versions.DropFailedCommit(commitNumber)
+		return err
+	}
+	head := engineabi.Snapshot{Size: size, FrameCount: h.state.Snapshot.FrameCount + uint32(len(h.framePages)), PageSize: uint32(h.pageSize)}
+	h.discardFrames()
+	d.connections.mutex.Lock()
+	defer d.connections.mutex.Unlock()
+	h.advanceSnapshotLocked(d.publishHeadLocked(head))
+	if savesVersions {
+		d.dropUnusedVersionsLocked()
+	}
+	return nil
+}
+
+func (h *walHandle) prepareChanges(commitNumber uint64, size int64, savesVersions bool) error {
+	scratch := h.getScratch(placement.BlockSize)
+	for _, pageIndex := range h.framePages {
+		offset := int64(pageIndex) * h.pageSize
+		if err := h.database.prepareChange(commitNumber, offset, offset+h.pageSize, savesVersions, scratch); err != nil {
+			return err
+		}
+	}
+	if previousSize := h.database.volume.GetSize(); size < previousSize {
+		// The truncated pages leave the volume in this commit, because they can hold rows that secure_delete has not overwritten.
+		return h.database.prepareChange(commitNumber, size, previousSize, savesVersions, scratch)
+	}
+	return nil
+}
+
+// storeFrames commits the frames to the volume.
+func (h *walHandle) storeFrames(size int64) (err error) {
+	transaction := h.stream
+	if transaction == nil {
+		transaction = h.database.volume.Begin()
+		err = h.copyFrames(transaction, size)
+	}
+	if err == nil && transaction.GetSize() != size {
+		err = transaction.Truncate(size)
+	}
+	if err != nil {
+		transaction.Rollback()
+		return err
+	}
+	return h.database.commitLocked(transaction)
+}
+
+func (h *walHandle) copyFrames(transaction *volume.Transaction, size int64) error {
+	for frameIndex, pageIndex := range h.framePages {
+		offset := int64(pageIndex) * h.pageSize
+		if offset >= size {
+			continue
+		}
+		page, err := h.frames.ViewBytes(h.getScratch(h.pageSize), int64(frameIndex)*h.pageSize)
+		if err != nil {
+			return err
+		}
+		if _, err := transaction.WriteAt(page, offset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// confirmCommit returns nil only if the commit that SQLite is about to report is stored.
+func (h *walHandle) confirmCommit(hasPartialFrame bool) error {
+	if hasPartialFrame {
+		return errUnstoredCommit
+	}
+	h.storeDeferredCommit()
+	err := h.commitError
+	h.commitError = nil
+	return err
+}
+
+// storeDeferredCommit leaves an error for confirmCommit, because SQLite ignores that of an unlock.
+func (h *walHandle) storeDeferredCommit() (hasFailed bool) {
+	size := h.deferredSize
+	if size == 0 {
+		return false
+	}
+	h.deferredSize, h.commitError = 0, errUnstoredCommit // The error remains after a panic.
+	h.commitError = h.commit(size)
+	return h.commitError != nil
+}
+
+// revokeCommit follows SQLite's rollback of the deferred commit. If that is in the WAL index, the rollback has kept it in the connection's snapshot.
+func (h *walHandle) revokeCommit(isIndexed bool) {
+	if h.deferredSize > 0 {
+		h.deferredSize, h.hasRevokedSnapshot = 0, isIndexed
+	}
+}
+
+// endWriting precedes the release of the write lock. It fails if the WAL index and the volume disagree about
+// the last commit: SQLite abandons a transaction that the volume has committed when it runs out of memory.
+func (h *walHandle) endWriting(indexedFrameCount uint32) error {
+	defer h.discardFrames()
+	if hasFailed := h.storeDeferredCommit(); hasFailed {
+		h.hasRevokedSnapshot = true
+	}
+	switch committedCount := h.state.Snapshot.FrameCount; {
+	case indexedFrameCount < committedCount:
+		return errAbandonedCommit
+	case indexedFrameCount > committedCount && !h.hasRevokedSnapshot:
+		h.commitError = fmt.Errorf("%w: %d WAL frames are published, and %d committed", errUnstoredCommit, indexedFrameCount, committedCount)
+		return h.commitError
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,148 @@
+// Package engineabi is the interface between SQLite's callbacks, which are C, and the engine.
+//
+// It has two parts. A Message with one payload is a call, which a transport carries to the engine.
+// DatabaseState and FileState are memory that both sides access, so that most callbacks need no call.
+// No type contains a pointer, so the two sides need not share an address space.
+//
+// sqlitevfs/engine.h is generated from the exported constants and structures.
+package engineabi
+
+//go:generate go test -run TestHeaderIsCurrent -update
+
+// Message is a call to the engine. Its Operation defines which other fields it uses.
+type Message struct {
+	Operation Operation
+	// Handle is the result of OpOpen or OpOpenSpill.
+	Handle uint32
+	// Argument is a mode, flags, a slot or a Boolean.
+	Argument int32
+	// PayloadSize is the number of bytes that the call reads or writes.
+	PayloadSize int32
+	// Offset is in bytes, unless the Operation says otherwise.
+	Offset int64
+	Frame  FrameHeader
+	// Result is set by the engine.
+	Result int64
+}
+
+// FrameHeader is the start of the header of an appended WAL frame. It is zero for any other write.
+type FrameHeader struct {
+	PageNumber uint32
+	// CommitPageCount is the size of the database after a commit frame, and otherwise 0.
+	CommitPageCount uint32
+}
+
+// QueuedWrite is an element of a file's write queue. Size bytes of data follow it.
+type QueuedWrite struct {
+	Offset, Size int64
+	Frame        FrameHeader
+}
+
+// Operation selects the handler of a Message.
+type Operation int32
+
+// The operations. From OpClose on, the handle is that of a main database file.
+const (
+	// OpOpen takes the name, then each URI parameter's key and value, all with a final NUL. Argument has the Open flags, and
+	// with OpenHasMain the handle is that of the connection's main database. It answers SQLiteNotFound if it needs the role.
+	OpOpen Operation = iota
+	OpCopyLastError
+	OpCloseDatabases
+	OpRefuseLocalCommit
+	OpRefusePagerLayout
+
+	// OpOpenSpill takes the path of any file in the directory, or nothing for the default directory.
+	OpOpenSpill
+	OpCloseSpill
+	OpReadSpill
+	OpWriteSpill
+	OpTruncateSpill
+
+	OpClose
+	OpRead
+	// OpWrite has the Argument that the database has no journal.
+	OpWrite
+	OpTruncate
+	OpGetSize
+	// OpCommit takes a CommitMode, and as Offset the size to which SQLite will truncate the file, or UnknownSizeLimit.
+	OpCommit
+	OpConfirmCommit
+	// OpConfirmWALCommit has the Argument that the glue holds half of a frame.
+	OpConfirmWALCommit
+	OpCheckSynced
+	// OpRevokeCommit has the Argument that the connection's WAL index has the commit.
+	OpRevokeCommit
+	OpRefuseCommit
+	OpRefuseRollback
+	OpDiscardWrites
+	OpFailConnection
+	OpCheckFailure
+	// OpStartTransaction precedes the first lock, and OpCheckHandover follows it.
+	OpStartTransaction
+	OpCheckHandover
+	OpInvalidateCache
+	// OpEndTransaction has the Argument that SQLite keeps its read lock.
+	OpEndTransaction
+	OpReportReads
+	// OpReportScan takes an array like ReadHistory.PrefetchedBlocks, and returns the next DeferredCount.
+	// It is the only call that may overlap other calls of its file.
+	OpReportScan
+	// OpRunPragma replaces the name in the payload with the answer. Both end in a NUL.
+	OpRunPragma
+	// OpReportJournalOff answers SQLiteWarning.
+	OpReportJournalOff
+	OpOpenWAL
+	// OpCloseWAL returns the new DatabaseState.WALCloseCount.
+	OpCloseWAL
+	// OpReadWAL reads the page of an uncommitted frame.
+	OpReadWAL
+	// OpCountFrames returns the number of uncommitted frames.
+	OpCountFrames
+	// OpWriteWAL appends a frame, with a CommitMode, or replaces the page of an uncommitted one.
+	OpWriteWAL
+	// OpRefuseWALWrite has the size of the write as its Argument.
+	OpRefuseWALWrite
+	OpRefuseSavedSnapshot
+	// OpLockIndex asks for an exclusive lock on the slot in Argument, or on RestartSlots.
+	// It returns the lowest Claims.ReadMark of the other connections that read the WAL, or NoReadMark.
+	OpLockIndex
+	// OpUnlockIndex releases such a lock. For WriteSlot, Offset is the frame count in the connection's WAL index, and for
+	// MainFileSlot its backfill count. The glue releases RestartSlots only if SQLite has restarted the WAL.
+	OpUnlockIndex
+
+	OperationCount
+)
+
+// The flags of OpOpen. SQLite reveals whether a database is attached only after xOpen.
+const (
+	OpenCreates = 1 << iota
+	OpenReadOnly
+	OpenAsMain
+	OpenAsAttached
+	OpenHasMain
+	// OpenInDestructor means that the caller runs exit, which has passed the library's destructors.
+	OpenInDestructor
+)
+
+// CommitMode is what the first phase of a commit does. sqlitevfs/commit.c chooses it.
+type CommitMode int32
+
+// The commit modes.
+const (
+	CommitNow CommitMode = iota
+	// CommitDeferred waits until SQLite can no longer roll back.
+	CommitDeferred
+	// CommitRefused means that another database has changes, or may have.
+	CommitRefused
+	// CommitMisordered is refused too: the first phase must store it, but a later one can still fail.
+	CommitMisordered
+)
+
+const (
+	// UnknownSizeLimit is that of a commit whose Pager has an unknown layout.
+	UnknownSizeLimit = -1
+	// TextCapacity bounds the bytes of an error message.
+	TextCapacity = 4096
+	// PragmaCapacity bounds the bytes of the answer to a PRAGMA.
+	PragmaCapacity = 16384
+)

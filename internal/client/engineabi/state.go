@@ -1,0 +1,129 @@
+package engineabi
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+const (
+	// BlockSize is placement.BlockSize.
+	BlockSize = 4096
+	// BlockClassCount is the number of classes of blocks. The class of a block is its index modulo this.
+	BlockClassCount = 512
+	// MaxHolderCount limits the connections to one database.
+	MaxHolderCount = 1 << 15
+	// HolderUnit separates the holder from the level in a lock word.
+	HolderUnit = 8
+)
+
+// The parts of DatabaseState.Status. The bits from StatusGenerationUnit on count the commits with an unknown outcome.
+const (
+	StatusFailed uint32 = 1 << iota
+	StatusUnsettled
+	StatusHandover
+	StatusGenerationUnit
+)
+
+// DatabaseState is shared by all connections to a database. Only the engine writes it, except for Locks.
+type DatabaseState struct {
+	Status atomic.Uint32
+	// The difference of WALOpenCount and WALCloseCount is the number of connections in WAL mode.
+	WALOpenCount, WALCloseCount atomic.Uint32
+
+	// BackfillCount is the number of frames that checkpoints have passed. See Snapshot.FrameCount.
+	BackfillCount atomic.Uint32
+	// CommitNumber is that of the head, the snapshot of a transaction that starts now. It rises by 1 after the engine
+	// has filled the other element of Heads. So a copy of Heads[n%2] is valid if CommitNumber was n before and after.
+	CommitNumber atomic.Uint64
+	Heads        [2]Snapshot
+	// ClassCommitNumbers has, for each class, the last commit that may have changed one of its blocks in the volume.
+	// It rises before that change. So a cached block belongs to a snapshot unless this is higher after the copy.
+	ClassCommitNumbers [BlockClassCount]atomic.Uint64
+
+	Locks LockTable
+}
+
+// Snapshot is a committed state of a database in WAL mode.
+type Snapshot struct {
+	// CommitNumber counts from 1 for each ownership. A restart of the WAL counts as a commit.
+	CommitNumber uint64
+	Size         int64
+	// FrameCount is the length that the WAL of a local file would have. It decides when SQLite
+	// runs a checkpoint, and what that reports. No content depends on it.
+	FrameCount uint32
+	// PageSize is that of the frames, if there are any.
+	PageSize uint32
+}
+
+// LockTable has SQLite's locks among the connections to a database. Each lock names its holder, by
+// FileState.Holder, so the engine can release the locks of a connection that has ended at any instruction.
+type LockTable struct {
+	// Writer is 0, or Holder*HolderUnit plus the level of the one connection above SQLiteLockShared.
+	Writer atomic.Uint32
+	// WALWriter is the lock on WriteSlot. It has the same format, with SQLiteLockReserved.
+	WALWriter atomic.Uint32
+	// HolderCount exceeds every Holder. Only the engine writes it.
+	HolderCount atomic.Uint32
+	// Readers has the bit of each connection at SQLiteLockShared or above.
+	Readers [MaxHolderCount / 64]atomic.Uint64
+}
+
+// The values of Claims.ReadMark that are no frame count.
+const (
+	NoReadMark   = math.MaxInt32
+	MainFileMark = -1
+)
+
+// Claims is the part of a FileState that the engine reads at any time.
+type Claims struct {
+	// CommitNumber is that of the running transaction's snapshot, or 0. The glue stores it before it checks
+	// that this is still the head's, and the engine reads it after it has published a head.
+	CommitNumber atomic.Uint64
+	// ReadMark is the frame count beyond which the transaction would block a checkpoint of a local file.
+	ReadMark atomic.Int32
+	// Level is that of the lock that SQLite has requested. Exclusive mode can keep a higher one in the LockTable.
+	Level atomic.Int32
+}
+
+// FileState belongs to one connection. Apart from Claims, the engine accesses it only during that connection's calls.
+type FileState struct {
+	Claims Claims
+	// Snapshot is that of the running or the last transaction in WAL mode. The connection's own commits advance it.
+	Snapshot Snapshot
+	// Holder is unique among the open connections to the database.
+	Holder uint32
+	// Generation is the database's Status, without flags, at the start of the transaction.
+	Generation uint32
+	// QueueSize is the number of bytes in the write queue, which has the writes that the engine has not applied.
+	QueueSize int32
+	// IsReader marks a read-only connection. The engine sees the start and the end of each of its transactions.
+	IsReader bool
+	// NeedsEngine makes the glue pass the next callback on, for example after an error.
+	NeedsEngine bool
+	// HasFailedRead counts from when SQLite has taken its read lock.
+	HasFailedRead bool
+	// HasTransaction reports uncommitted writes in a rollback mode, and HasFrames in WAL mode, queued or not.
+	HasTransaction, HasFrames bool
+	// HasUnsyncedPages lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an error or discarded its page cache.
+	HasUnsyncedPages bool
+	History          ReadHistory
+}
+
+// The capacities of a ReadHistory.
+const (
+	InteriorReadCapacity   = 4
+	PrefetchedReadCapacity = 256
+)
+
+// ReadHistory has the reads that the glue has served from the block cache, and that steer read-ahead.
+type ReadHistory struct {
+	InteriorCount, PrefetchedCount uint64
+	// DeferredCount is the number of prefetched blocks below which the engine needs no report.
+	DeferredCount uint64
+	PageSize      int64
+	// IndexLeafOffset and TableLeafOffset are those of the latest such pages, or 0.
+	IndexLeafOffset, TableLeafOffset int64
+	// InteriorOffsets is a ring of the latest interior B-tree pages.
+	InteriorOffsets  [InteriorReadCapacity]int64
+	PrefetchedBlocks [PrefetchedReadCapacity]uint32
+}

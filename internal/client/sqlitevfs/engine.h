@@ -1,0 +1,205 @@
+// Code generated from package engineabi, which has the comments. DO NOT EDIT.
+// clang-format off
+#ifndef PICKET_ENGINE_H
+#define PICKET_ENGINE_H
+
+#include <stdbool.h>
+#include <stdint.h>
+
+#include "abi.h"
+
+enum {
+    INTERIOR_INDEX_PAGE = 2,
+    INTERIOR_TABLE_PAGE = 5,
+    LEAF_INDEX_PAGE = 10,
+    LEAF_TABLE_PAGE = 13,
+    MIN_PAGE_SIZE = 512,
+    MAX_PAGE_SIZE = 65536,
+    CHANGE_COUNTER_OFFSET = 24,
+    WAL_HEADER_SIZE = 32,
+    WAL_FRAME_HEADER_SIZE = 24,
+    WRITE_SLOT = 0,
+    CHECKPOINT_SLOT = 1,
+    MAIN_FILE_SLOT = 3,
+    RESTART_SLOTS = 8,
+    OP_OPEN = 0,
+    OP_COPY_LAST_ERROR = 1,
+    OP_CLOSE_DATABASES = 2,
+    OP_REFUSE_LOCAL_COMMIT = 3,
+    OP_REFUSE_PAGER_LAYOUT = 4,
+    OP_OPEN_SPILL = 5,
+    OP_CLOSE_SPILL = 6,
+    OP_READ_SPILL = 7,
+    OP_WRITE_SPILL = 8,
+    OP_TRUNCATE_SPILL = 9,
+    OP_CLOSE = 10,
+    OP_READ = 11,
+    OP_WRITE = 12,
+    OP_TRUNCATE = 13,
+    OP_GET_SIZE = 14,
+    OP_COMMIT = 15,
+    OP_CONFIRM_COMMIT = 16,
+    OP_CONFIRM_WAL_COMMIT = 17,
+    OP_CHECK_SYNCED = 18,
+    OP_REVOKE_COMMIT = 19,
+    OP_REFUSE_COMMIT = 20,
+    OP_REFUSE_ROLLBACK = 21,
+    OP_DISCARD_WRITES = 22,
+    OP_FAIL_CONNECTION = 23,
+    OP_CHECK_FAILURE = 24,
+    OP_START_TRANSACTION = 25,
+    OP_CHECK_HANDOVER = 26,
+    OP_INVALIDATE_CACHE = 27,
+    OP_END_TRANSACTION = 28,
+    OP_REPORT_READS = 29,
+    OP_REPORT_SCAN = 30,
+    OP_RUN_PRAGMA = 31,
+    OP_REPORT_JOURNAL_OFF = 32,
+    OP_OPEN_WAL = 33,
+    OP_CLOSE_WAL = 34,
+    OP_READ_WAL = 35,
+    OP_COUNT_FRAMES = 36,
+    OP_WRITE_WAL = 37,
+    OP_REFUSE_WAL_WRITE = 38,
+    OP_REFUSE_SAVED_SNAPSHOT = 39,
+    OP_LOCK_INDEX = 40,
+    OP_UNLOCK_INDEX = 41,
+    OPERATION_COUNT = 42,
+    OPEN_CREATES = 1,
+    OPEN_READ_ONLY = 2,
+    OPEN_AS_MAIN = 4,
+    OPEN_AS_ATTACHED = 8,
+    OPEN_HAS_MAIN = 16,
+    OPEN_IN_DESTRUCTOR = 32,
+    COMMIT_NOW = 0,
+    COMMIT_DEFERRED = 1,
+    COMMIT_REFUSED = 2,
+    COMMIT_MISORDERED = 3,
+    UNKNOWN_SIZE_LIMIT = -1,
+    TEXT_CAPACITY = 4096,
+    PRAGMA_CAPACITY = 16384,
+    BLOCK_SIZE = 4096,
+    BLOCK_CLASS_COUNT = 512,
+    MAX_HOLDER_COUNT = 32768,
+    HOLDER_UNIT = 8,
+    STATUS_FAILED = 1,
+    STATUS_UNSETTLED = 2,
+    STATUS_HANDOVER = 4,
+    STATUS_GENERATION_UNIT = 8,
+    NO_READ_MARK = 2147483647,
+    MAIN_FILE_MARK = -1,
+    INTERIOR_READ_CAPACITY = 4,
+    PREFETCHED_READ_CAPACITY = 256,
+};
+
+_Static_assert(ABI_OK == 0, "expected the value in Go");
+_Static_assert(ABI_ERROR == 1, "expected the value in Go");
+_Static_assert(ABI_BUSY == 5, "expected the value in Go");
+_Static_assert(ABI_IOERR == 10, "expected the value in Go");
+_Static_assert(ABI_NOTFOUND == 12, "expected the value in Go");
+_Static_assert(ABI_FULL == 13, "expected the value in Go");
+_Static_assert(ABI_CANTOPEN == 14, "expected the value in Go");
+_Static_assert(ABI_WARNING == 28, "expected the value in Go");
+_Static_assert(ABI_IOERR_READ == 266, "expected the value in Go");
+_Static_assert(ABI_IOERR_SHORT_READ == 522, "expected the value in Go");
+_Static_assert(ABI_IOERR_WRITE == 778, "expected the value in Go");
+_Static_assert(ABI_IOERR_FSYNC == 1034, "expected the value in Go");
+_Static_assert(ABI_IOERR_TRUNCATE == 1546, "expected the value in Go");
+_Static_assert(ABI_IOERR_FSTAT == 1802, "expected the value in Go");
+_Static_assert(ABI_IOERR_LOCK == 3850, "expected the value in Go");
+_Static_assert(ABI_IOERR_SHMLOCK == 5130, "expected the value in Go");
+_Static_assert(ABI_IOERR_DATA == 8202, "expected the value in Go");
+_Static_assert(ABI_LOCK_NONE == 0, "expected the value in Go");
+_Static_assert(ABI_LOCK_SHARED == 1, "expected the value in Go");
+_Static_assert(ABI_LOCK_RESERVED == 2, "expected the value in Go");
+_Static_assert(ABI_LOCK_PENDING == 3, "expected the value in Go");
+_Static_assert(ABI_LOCK_EXCLUSIVE == 4, "expected the value in Go");
+
+typedef struct {
+    uint32_t page_number;
+    uint32_t commit_page_count;
+} picket_frame_header;
+_Static_assert(sizeof(picket_frame_header) == 8, "expected the size in Go");
+
+typedef struct {
+    int32_t operation;
+    uint32_t handle;
+    int32_t argument;
+    int32_t payload_size;
+    int64_t offset;
+    picket_frame_header frame;
+    int64_t result;
+} picket_message;
+_Static_assert(sizeof(picket_message) == 40, "expected the size in Go");
+
+typedef struct {
+    int64_t offset;
+    int64_t size;
+    picket_frame_header frame;
+} picket_queued_write;
+_Static_assert(sizeof(picket_queued_write) == 24, "expected the size in Go");
+
+typedef struct {
+    uint64_t commit_number;
+    int64_t size;
+    uint32_t frame_count;
+    uint32_t page_size;
+} picket_snapshot;
+_Static_assert(sizeof(picket_snapshot) == 24, "expected the size in Go");
+
+typedef struct {
+    uint32_t writer;
+    uint32_t wal_writer;
+    uint32_t holder_count;
+    uint64_t readers[512];
+} picket_lock_table;
+_Static_assert(sizeof(picket_lock_table) == 4112, "expected the size in Go");
+
+typedef struct {
+    uint32_t status;
+    uint32_t wal_open_count;
+    uint32_t wal_close_count;
+    uint32_t backfill_count;
+    uint64_t commit_number;
+    picket_snapshot heads[2];
+    uint64_t class_commit_numbers[512];
+    picket_lock_table locks;
+} picket_database_state;
+_Static_assert(sizeof(picket_database_state) == 8280, "expected the size in Go");
+
+typedef struct {
+    uint64_t commit_number;
+    int32_t read_mark;
+    int32_t level;
+} picket_claims;
+_Static_assert(sizeof(picket_claims) == 16, "expected the size in Go");
+
+typedef struct {
+    uint64_t interior_count;
+    uint64_t prefetched_count;
+    uint64_t deferred_count;
+    int64_t page_size;
+    int64_t index_leaf_offset;
+    int64_t table_leaf_offset;
+    int64_t interior_offsets[4];
+    uint32_t prefetched_blocks[256];
+} picket_read_history;
+_Static_assert(sizeof(picket_read_history) == 1104, "expected the size in Go");
+
+typedef struct {
+    picket_claims claims;
+    picket_snapshot snapshot;
+    uint32_t holder;
+    uint32_t generation;
+    int32_t queue_size;
+    bool is_reader;
+    bool needs_engine;
+    bool has_failed_read;
+    bool has_transaction;
+    bool has_frames;
+    bool has_unsynced_pages;
+    picket_read_history history;
+} picket_file_state;
+_Static_assert(sizeof(picket_file_state) == 1168, "expected the size in Go");
+
+#endif

@@ -1,0 +1,55 @@
+package sqlitevfs
+
+import (
+	"debug/elf"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// layers lists the C files. Each uses only the symbols of the files before it.
+var layers = [][]string{
+	// The process and the transport.
+	{"default_methods", "descriptors", "handoff", "thread_error", "fork", "call"},
+	// What SQLite does not tell a VFS.
+	{"file_index", "pager", "attached", "nested_failure", "locking_mode", "local_guard", "serialize"},
+	// Transactions, and the cases that need no call to the engine.
+	{"queue", "cache", "wal_index", "commit", "locks", "wal_locks"},
+	// SQLite's files and the VFS.
+	{"pragma", "superjournal", "journal", "database", "wal", "pathname", "open", "literal_uri", "vfs"},
+}
+
+func TestCFilesCallOnlyLowerLayers(t *testing.T) {
+	names := slices.Concat(layers...)
+	sourcePaths, err := filepath.Glob("*.c")
+	require.NoError(t, err)
+	definingFiles, usedSymbols := map[string]string{}, map[string][]string{}
+	for _, sourcePath := range sourcePaths {
+		name, objectPath := strings.TrimSuffix(sourcePath, ".c"), filepath.Join(t.TempDir(), "object.o")
+		require.Contains(t, names, name)
+		output, err := exec.Command("cc", "-c", "-o", objectPath, sourcePath).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		object, err := elf.Open(objectPath)
+		require.NoError(t, err)
+		symbols, err := object.Symbols()
+		require.NoError(t, err)
+		require.NoError(t, object.Close())
+		for _, symbol := range symbols {
+			if symbol.Section == elf.SHN_UNDEF {
+				usedSymbols[name] = append(usedSymbols[name], symbol.Name)
+			} else if elf.ST_BIND(symbol.Info) == elf.STB_GLOBAL {
+				definingFiles[symbol.Name] = name
+			}
+		}
+	}
+	for index, name := range names {
+		for _, symbol := range usedSymbols[name] {
+			assert.Less(t, slices.Index(names, definingFiles[symbol]), index, "%s.c uses %s of %s.c", name, symbol, definingFiles[symbol])
+		}
+	}
+}

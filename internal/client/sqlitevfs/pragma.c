@@ -1,0 +1,65 @@
+// SQLITE_FCNTL_PRAGMA.
+#include <stdlib.h>
+#include <string.h>
+#include <strings.h>
+
+#include "glue.h"
+#include "serialize.h"
+
+// Returns an error if a Picket database of file's connection has failed.
+static int check_connection(picket_file *file) {
+    int code = ABI_OK;
+    for (picket_schema schema = {0}; code == ABI_OK && picket_find_next_schema(file, &schema);) {
+        if (schema.file != NULL) {
+            code = CALL_FILE(schema.file, OP_CHECK_FAILURE);
+        }
+    }
+    return code;
+}
+
+// arguments are the result, the name and the value of a PRAGMA statement.
+int picket_handle_pragma(picket_file *file, char **arguments) {
+    char *name = arguments[1], *value = arguments[2];
+    if (strcasecmp(name, "journal_mode") == 0 && value != NULL && value[0] != '\0' &&
+        strncasecmp(value, "off", strlen(value)) == 0) {
+        // SQLite treats an unknown mode as a query, and so answers with the mode in force.
+        value[0] = '?';
+        int code = CALL_FILE(file, OP_REPORT_JOURNAL_OFF);
+        return code == ABI_WARNING ? ABI_NOTFOUND : code;
+    }
+    // Without locks, SQLite would not fail with SQLITE_READONLY at a change to or from WAL mode.
+    // The PRAGMA may also be meant for an attached database.
+    if (strcasecmp(name, "journal_mode") == 0 && value != NULL && value[0] != '\0' &&
+        file->has_enabled_locks && picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL) {
+        value[0] = '?';
+        return ABI_NOTFOUND;
+    }
+    if (strcasecmp(name, "locking_mode") == 0) {
+        return picket_handle_locking_mode(file, arguments);
+    }
+    if (strcasecmp(name, "page_count") == 0) {
+        return picket_prepare_serialization(file);
+    }
+    if (strcasecmp(name, "picket_check_connection") == 0) {
+        int code = check_connection(file);
+        if (code == ABI_OK) {
+            // The result also names the column. Python reports a NULL name as MemoryError.
+            arguments[0] = file->vfs->sqlite.mprintf("ok");
+        }
+        return code;
+    }
+    if (strncasecmp(name, "picket_", strlen("picket_")) != 0) {
+        return ABI_NOTFOUND;
+    }
+    char *text = calloc(1, PRAGMA_CAPACITY); // The host's thread may have a small stack.
+    if (text == NULL) {
+        return ABI_IOERR_NOMEM;
+    }
+    strncpy(text, name, PRAGMA_CAPACITY - 1);
+    int code = CALL_FILE(file, OP_RUN_PRAGMA, .payload = text, .size = PRAGMA_CAPACITY);
+    if (code == ABI_OK || (code == ABI_ERROR && text[0] != '\0')) {
+        arguments[0] = file->vfs->sqlite.mprintf("%s", text);
+    }
+    free(text);
+    return code;
+}

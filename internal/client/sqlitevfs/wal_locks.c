@@ -1,0 +1,202 @@
+// The xShmLock. A connection claims a snapshot for as long as it holds any slot. The write slot is
+// a word of the picket_lock_table. The read slots are private, except for what a checkpoint and a
+// restart of the WAL ask the engine about other readers.
+#include <stddef.h>
+#include <sys/param.h>
+
+#include "glue.h"
+#include "serialize.h"
+
+static bool holds_slot(const picket_file *file, int slot) {
+    return file->wal->held_slots >> slot & 1;
+}
+
+// Makes the head the connection's snapshot, and reports whether that has changed the index header.
+static bool claim_head(picket_file *file, uint32_t *backfill_count) {
+    picket_snapshot *snapshot = &file->state->snapshot, previous = *snapshot;
+    uint64_t number;
+    do {
+        number = LOAD(file->shared->commit_number);
+        STORE(file->state->claims.commit_number, number);
+        *snapshot = file->shared->heads[number % 2];
+        *backfill_count = LOAD(file->shared->backfill_count);
+        __atomic_thread_fence(__ATOMIC_ACQUIRE);
+    } while (LOAD(file->shared->commit_number) != number);
+    *backfill_count = MIN(*backfill_count, snapshot->frame_count);
+    // SQLite takes more entries than frames for corruption.
+    if (snapshot->frame_count < previous.frame_count) {
+        picket_clear_indexed_frames(&file->wal->index);
+    }
+    bool has_changed = number != previous.commit_number || picket_has_divergent_index(file);
+    if (has_changed) {
+        picket_write_index_header(&file->wal->index, snapshot);
+    }
+    return has_changed;
+}
+
+static void release_snapshot(picket_file *file) {
+    STORE(file->state->claims.read_mark, NO_READ_MARK);
+    STORE(file->state->claims.commit_number, 0);
+}
+
+static int end_read(picket_file *file) {
+    release_snapshot(file);
+    int code = file->state->is_reader || file->state->needs_engine
+                   ? CALL_FILE(file, OP_END_TRANSACTION)
+                   : ABI_OK;
+    picket_release_unused_levels(file);
+    picket_resume_exclusive_mode(file);
+    picket_reset_virtual_tables(file);
+    return code;
+}
+
+// SQLite has read the index header before this lock, and compares it again afterwards. If it has
+// changed, SQLite releases the lock and takes it again. The claim lasts meanwhile, so a reader
+// repeats this at most once, however often others commit.
+static int begin_read(picket_file *file) {
+    int code = picket_start_transaction(file);
+    if (code == ABI_OK) {
+        uint32_t backfill_count;
+        bool has_changed = claim_head(file, &backfill_count);
+        uint32_t frame_count = file->state->snapshot.frame_count;
+        STORE(file->state->claims.read_mark,
+              backfill_count == frame_count ? MAIN_FILE_MARK : (int32_t)frame_count);
+        code = picket_check_handover(file);
+        file->wal->is_relocking = has_changed && code == ABI_OK;
+    }
+    if (code != ABI_OK) {
+        release_snapshot(file);
+        picket_resume_exclusive_mode(file);
+    }
+    return code;
+}
+
+static int lock_shared(picket_file *file, int slot) {
+    if (slot == CHECKPOINT_SLOT) { // SQLite shares this lock only to open a saved snapshot.
+        return CALL_FILE(file, OP_REFUSE_SAVED_SNAPSHOT);
+    }
+    int code = ABI_OK;
+    if (holds_slot(file, WRITE_SLOT)) { // A writer changes its read slot before its first frame.
+        STORE(file->state->claims.read_mark, file->state->snapshot.frame_count);
+    } else if (file->wal->is_relocking) {
+        file->wal->is_relocking = false;
+    } else {
+        code = begin_read(file);
+    }
+    return code;
+}
+
+static int unlock_writer(picket_file *file) {
+    picket_end_writing(file);
+    int code = ABI_OK;
+    if (file->state->has_frames || picket_has_divergent_index(file) ||
+        !picket_may_bypass_engine(file)) {
+        code = CALL_FILE(file, OP_UNLOCK_INDEX, .argument = WRITE_SLOT,
+                         .offset = picket_get_indexed_frame_count(&file->wal->index));
+    }
+    picket_hide_indexed_frames(&file->wal->index);
+    STORE(file->shared->locks.wal_writer, 0);
+    if (!picket_is_checkpointing(file)) {
+        picket_release_unused_levels(file);
+    }
+    return code;
+}
+
+static int lock_writer(picket_file *file) {
+    int code = picket_guard_local_files(file);
+    if (code == ABI_OK && file->is_exclusive) {
+        code = picket_hold_level(file, ABI_LOCK_EXCLUSIVE);
+    }
+    if (code == ABI_OK && !picket_may_bypass_engine(file)) {
+        code = CALL_FILE(file, OP_LOCK_INDEX, .argument = WRITE_SLOT);
+    }
+    if (code == ABI_OK) {
+        code = picket_reserve_lock(file, &file->shared->locks.wal_writer);
+    }
+    // SQLite would detect this by a change of the index header.
+    if (code == ABI_OK &&
+        (file->state->snapshot.commit_number != LOAD(file->shared->commit_number) ||
+         picket_has_divergent_index(file))) {
+        (void)unlock_writer(file);
+        code = ABI_BUSY_SNAPSHOT;
+    }
+    return code;
+}
+
+// A checkpoint reads the index header after the checkpoint slot, and unless it is passive the write
+// slot. It then locks the read slots that are in its way.
+static int lock_for_checkpoint(picket_file *file, int slot) {
+    abi_int64 read_mark;
+    int code = CALL_FILE(file, OP_LOCK_INDEX, .argument = slot, .result = &read_mark);
+    if (code == ABI_OK && slot == WRITE_SLOT) {
+        code = picket_reserve_lock(file, &file->shared->locks.wal_writer);
+    }
+    if (code == ABI_OK && slot < MAIN_FILE_SLOT) {
+        uint32_t backfill_count;
+        claim_head(file, &backfill_count);
+        picket_prepare_index_checkpoint(&file->wal->index, backfill_count, read_mark);
+    }
+    return code;
+}
+
+static int lock_exclusive(picket_file *file, int slot) {
+    file->wal->salt = picket_get_index_salt(&file->wal->index);
+    if (slot == CHECKPOINT_SLOT || picket_is_checkpointing(file)) {
+        return lock_for_checkpoint(file, slot);
+    }
+    if (slot != RESTART_SLOTS) {
+        return slot == WRITE_SLOT ? lock_writer(file) : ABI_OK;
+    }
+    // Every writer tries a restart, because its index shows all frames as backfilled.
+    return file->state->claims.read_mark == MAIN_FILE_MARK
+               ? CALL_FILE(file, OP_LOCK_INDEX, .argument = slot)
+               : ABI_BUSY;
+}
+
+static int unlock_exclusive(picket_file *file, int slot) {
+    picket_wal_index *index = &file->wal->index;
+    switch (slot) {
+    case WRITE_SLOT:
+        return unlock_writer(file);
+    case CHECKPOINT_SLOT:
+        release_snapshot(file);
+        picket_hide_indexed_frames(index);
+        break;
+    case MAIN_FILE_SLOT:
+        break;
+    case RESTART_SLOTS:
+        if (picket_get_index_salt(index) == file->wal->salt) {
+            return ABI_OK;
+        }
+        picket_clear_indexed_frames(index);
+        break;
+    default:
+        return ABI_OK;
+    }
+    return CALL_FILE(file, OP_UNLOCK_INDEX, .argument = slot,
+                     .offset = picket_get_indexed_backfill_count(index));
+}
+
+int picket_lock_index(abi_file *base, int first_slot, int slot_count, int flags) {
+    picket_file *file = (picket_file *)base;
+    if (picket_is_forked(file->vfs)) {
+        return ABI_IOERR;
+    }
+    picket_drop_page_copy(file);
+    picket_wal *wal = file->wal;
+    int slot = slot_count > 1 ? RESTART_SLOTS : first_slot;
+    if (!(flags & ABI_SHM_UNLOCK)) {
+        file->is_restarting = false;
+        int code = flags & ABI_SHM_EXCLUSIVE ? lock_exclusive(file, slot) : lock_shared(file, slot);
+        wal->held_slots |= (code == ABI_OK) << slot;
+        return code;
+    }
+    if (!holds_slot(file, slot)) {
+        return ABI_OK;
+    }
+    wal->held_slots &= ~(1 << slot);
+    if (flags & ABI_SHM_EXCLUSIVE) {
+        return unlock_exclusive(file, slot);
+    }
+    return wal->held_slots == 0 && !wal->is_relocking ? end_read(file) : ABI_OK;
+}
