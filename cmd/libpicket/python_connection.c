@@ -24,13 +24,21 @@ typedef struct address_node {
     const void *_Atomic address;
     struct address_node *next;
 } address_node;
-typedef address_node *_Atomic address_set;
+typedef struct {
+    address_node *_Atomic buckets[1021];
+} address_set;
 
 static address_set closing_connections, inspected_connections, handles_with_unreported_failure,
     handles_with_hidden_rollback;
 
+static address_node *_Atomic *get_bucket(address_set *set, const void *address) {
+    return &set->buckets[(uintptr_t)address % COUNT(set->buckets)];
+}
+
+// The two addresses are equal, or one is NULL.
 static bool replace_address(address_set *set, const void *old_address, const void *new_address) {
-    for (address_node *node = *set; node != NULL; node = node->next) {
+    const void *address = old_address != NULL ? old_address : new_address;
+    for (address_node *node = *get_bucket(set, address); node != NULL; node = node->next) {
         const void *expected = old_address;
         if (atomic_compare_exchange_strong(&node->address, &expected, new_address)) {
             return true;
@@ -54,8 +62,8 @@ static bool add_address(address_set *set, const void *address) {
     }
     address_node *node = malloc(sizeof *node);
     if (node != NULL) {
-        *node = (address_node){address, *set};
-        while (!atomic_compare_exchange_weak(set, &node->next, node)) {
+        *node = (address_node){address, NULL};
+        while (!atomic_compare_exchange_weak(get_bucket(set, address), &node->next, node)) {
         }
     }
     return node != NULL;
@@ -425,8 +433,8 @@ static int end_transaction(sqlite3 *handle) {
 }
 
 bool picket_take_hidden_rollback(void *connection) {
-    if (handles_with_hidden_rollback == NULL ||
-        !remove_address(&handles_with_hidden_rollback, picket_get_handle(connection))) {
+    // An exception may be set, which the search in picket_get_handle would clear.
+    if (!remove_address(&handles_with_hidden_rollback, get_field(connection, handle_offset))) {
         return false;
     }
     // After Python's implicit BEGIN, in_transaction would claim that the transaction is intact.

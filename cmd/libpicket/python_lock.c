@@ -22,23 +22,30 @@ typedef struct lock_request {
     TAILQ_ENTRY(lock_request) link;
 } lock_request;
 
-// The first request for a connection holds its lock.
-static TAILQ_HEAD(request_queue, lock_request) requests = TAILQ_HEAD_INITIALIZER(requests);
+// A hash table by connection. The first request for a connection holds its lock.
+static TAILQ_HEAD(request_queue, lock_request) queues[1021];
 static uint64_t request_count;
 static pthread_mutex_t queue_mutex = PTHREAD_MUTEX_INITIALIZER;
 
-static void clear_queue(void) {
-    TAILQ_INIT(&requests);
+static struct request_queue *get_queue(const void *connection) {
+    return &queues[(uintptr_t)connection % COUNT(queues)];
+}
+
+static void clear_queues(void) {
+    for (size_t index = 0; index < COUNT(queues); index++) {
+        TAILQ_INIT(&queues[index]);
+    }
     pthread_mutex_init(&queue_mutex, NULL);
 }
 
-__attribute__((constructor)) static void clear_queue_at_fork(void) {
-    pthread_atfork(NULL, NULL, clear_queue);
+__attribute__((constructor)) static void initialize_queues(void) {
+    clear_queues();
+    pthread_atfork(NULL, NULL, clear_queues);
 }
 
 // These two need queue_mutex, and return NULL if there is no such request.
 static lock_request *find_owner(void *connection) {
-    lock_request *request = TAILQ_FIRST(&requests);
+    lock_request *request = TAILQ_FIRST(get_queue(connection));
     while (request != NULL && request->connection != connection) {
         request = TAILQ_NEXT(request, link);
     }
@@ -46,7 +53,7 @@ static lock_request *find_owner(void *connection) {
 }
 
 static lock_request *find_latest_request(void *connection) {
-    lock_request *request = TAILQ_LAST(&requests, request_queue);
+    lock_request *request = TAILQ_LAST(get_queue(connection), request_queue);
     while (request != NULL &&
            !(request->connection == connection && pthread_equal(request->thread, pthread_self()))) {
         request = TAILQ_PREV(request, request_queue, link);
@@ -109,7 +116,7 @@ bool picket_lock_connection(void *connection, bool should_wait) {
     sem_init(&request->wakeup, 0, 0);
     pthread_mutex_lock(&queue_mutex);
     request->sequence_number = ++request_count;
-    TAILQ_INSERT_TAIL(&requests, request, link);
+    TAILQ_INSERT_TAIL(get_queue(connection), request, link);
     bool is_owner = pthread_equal(find_owner(connection)->thread, request->thread);
     pthread_mutex_unlock(&queue_mutex);
     // Once Python is exiting, a daemon thread never releases its lock.
@@ -121,7 +128,7 @@ int picket_unlock_connection(void *connection) {
     pthread_mutex_lock(&queue_mutex);
     lock_request *request = find_latest_request(connection);
     if (request != NULL) {
-        TAILQ_REMOVE(&requests, request, link);
+        TAILQ_REMOVE(get_queue(connection), request, link);
         sem_destroy(&request->wakeup);
     }
     lock_request *owner = find_owner(connection);
@@ -138,9 +145,12 @@ int picket_unlock_connection(void *connection) {
 // write and its picket_complete_commit. The commit of that write then runs in that thread.
 void picket_notify_owner_of_rollback(sqlite3 *handle) {
     pthread_mutex_lock(&queue_mutex);
-    lock_request *owner = TAILQ_FIRST(&requests);
-    while (owner != NULL && owner->handle != handle) {
-        owner = TAILQ_NEXT(owner, link);
+    lock_request *owner = NULL;
+    for (size_t index = 0; owner == NULL && index < COUNT(queues); index++) {
+        owner = TAILQ_FIRST(&queues[index]);
+        while (owner != NULL && owner->handle != handle) {
+            owner = TAILQ_NEXT(owner, link);
+        }
     }
     if (owner != NULL && !pthread_equal(owner->thread, pthread_self())) {
         owner->is_rolled_back = true;

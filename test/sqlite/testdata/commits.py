@@ -328,11 +328,12 @@ def check_cleared_error() -> None:
 
     has_finished = threading.Event()
     with closing(open_database("accepted")) as shared, closing(open_database("accepted")) as other:
-        shared.execute("PRAGMA busy_timeout=1")
+        used_cursor = shared.execute("PRAGMA busy_timeout=1")  # Its lastrowid is 0, and that of a new one is None.
         writes: list[tuple[str, Callable[[], object]]] = [
             ("BEGIN; SELECT * FROM item", lambda: shared.execute(INSERT)),
             ("BEGIN; SELECT * FROM item", lambda: shared.execute("CREATE TABLE blocked(id)")),
             ("BEGIN IMMEDIATE", lambda: shared.cursor().execute(PLAIN_INSERT)),
+            ("BEGIN IMMEDIATE", lambda: used_cursor.execute(PLAIN_INSERT)),
             ("BEGIN IMMEDIATE", lambda: shared.executemany(PLAIN_INSERT, [(), ()])),
             ("BEGIN; SELECT * FROM item", lambda: shared.executescript(PLAIN_INSERT)),
             ("BEGIN; SELECT * FROM item", lambda: commit_transaction(False)),
