@@ -19,7 +19,8 @@ Afterwards a node starts only on the directory that it runs on now, or on an emp
 Without --force the command changes nothing, and lists the databases that would be damaged.`
 
 func newNodeAbandonCommand(flags *globalFlags) *cobra.Command {
-	return addRecoveryAction(flags, &wire.Recover{AbandonsDisks: true}, &cobra.Command{
+	splitNames := func(arguments []string) (oldNames, abandonedNames []string) { return nil, arguments }
+	return addRecoveryAction(flags, splitNames, &cobra.Command{
 		Use:   "abandon NODE...",
 		Short: "Stop waiting for disks that are gone for good (can lose commits)",
 		Long: `Let the groups that wait continue from the disks of the running nodes.
@@ -30,28 +31,36 @@ Name every node that is down. A majority of each group must run, if necessary on
 }
 
 func newNodeAcceptCommand(flags *globalFlags) *cobra.Command {
-	return addRecoveryAction(flags, &wire.Recover{}, &cobra.Command{
+	var absentNames []string
+	splitNames := func(arguments []string) (oldNames, abandonedNames []string) { return arguments, absentNames }
+	command := addRecoveryAction(flags, splitNames, &cobra.Command{
 		Use:   "accept-old-disk NODE...",
 		Short: "Continue from disks that were restored to an earlier state (can lose commits)",
 		Long: `Continue from the disks of these nodes, although they were restored to an earlier state.
-Acknowledged commits that no running node holds are LOST. Every node must run.` + recoveryHelp,
+Acknowledged commits that no running node holds are LOST. Every node must run, or be named in --abandon.` + recoveryHelp,
 		Example: "  picket node accept-old-disk node-0 node-1 node-2 --force --config admin.json",
 	})
+	command.Flags().StringSliceVar(&absentNames, "abandon", nil, "give up the disks of these stopped `nodes`, separated by commas")
+	return command
 }
 
-func addRecoveryAction(flags *globalFlags, request *wire.Recover, command *cobra.Command) *cobra.Command {
+func addRecoveryAction(flags *globalFlags, splitNames func(arguments []string) (oldNames, abandonedNames []string), command *cobra.Command) *cobra.Command {
+	request := &wire.Recover{Token: rand.Uint64()}
 	command.Args = requireArguments(1, math.MaxInt)
 	command.Flags().BoolVar(&request.IsForced, "force", false, "accept the loss of data")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if request.Nodes, err = parseNodeIDs(arguments); err != nil {
+		oldNames, abandonedNames := splitNames(arguments)
+		if request.OldNodes, err = parseNodeIDs(oldNames); err != nil {
 			return err
 		}
-		request.Token = rand.Uint64()
+		if request.AbandonedNodes, err = parseNodeIDs(abandonedNames); err != nil {
+			return err
+		}
 		return runWithAdminClient(flags, func(client *adminClient) error {
 			switch report, err := recovery.AwaitReport(command.Context(), request, client.callLeader); {
 			case err != nil:
 				return err
-			case !report.IsNeeded && request.AbandonsDisks:
+			case !report.IsNeeded && len(request.OldNodes) == 0:
 				return errors.New("giving up these disks would let no group continue, because none waits for them; nothing has changed")
 			case !report.IsNeeded:
 				command.Println("No group has more than one old or empty disk, so these nodes catch up by themselves. Nothing has changed.")

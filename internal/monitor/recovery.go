@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/monitor/recovery"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -54,7 +53,6 @@ func (q *recoveryQueue) pollJob(request *wire.Recover) (wire.Message, error) {
 		return nil, fmt.Errorf("%w: another recovery is running; repeat the command when it has ended", wire.StatusAborted)
 	}
 	job := &recoveryJob{request: *request}
-	job.request.Nodes = slices.Clone(request.Nodes)
 	q.jobs = append([]*recoveryJob{job}, q.jobs[:min(len(q.jobs), maxRecoveryJobCount-1)]...)
 	channels.Notify(q.signal)
 	return &wire.RecoveryReport{}, nil
@@ -98,7 +96,7 @@ func (m *Monitor) runRecoveries(ctx context.Context, l *leader) {
 }
 
 func (m *Monitor) logRecovery(request *wire.Recover, report *wire.RecoveryReport, err error) {
-	switch logger := m.options.Logger.With("nodes", placement.JoinNodeNames(request.Nodes)); {
+	switch logger := m.options.Logger.With("old_nodes", placement.JoinNodeNames(request.OldNodes), "abandoned_nodes", placement.JoinNodeNames(request.AbandonedNodes)); {
 	case !request.IsForced:
 	case err != nil:
 		logger.Warn("a recovery has failed", "error", err)

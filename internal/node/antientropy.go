@@ -93,9 +93,10 @@ func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.Grou
 
 // getStoredState returns the node's state of name without its lease.
 func (n *Node) getStoredState(index placement.GroupIndex, name string) *wire.LockState {
-	state := &wire.LockState{Name: name, Floors: n.locks.GetFloors(index)}
+	state, floors := wire.LockState{Name: name}, n.locks.GetFloors(index)
 	if database := n.locks.GetDatabase(name, index); database != nil {
-		state.Lock, state.Checkpoint, state.Last = database.GetState()
+		state = database.GetLockState()
 	}
-	return state
+	state.Floors = floors
+	return &state
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // A has voted throughout, and of the four named nodes only B runs at first.
@@ -99,5 +100,22 @@ func TestAbandonGivesUpNoDiskWhileEveryGroupServes(t *testing.T) {
 		s.requireEqual("the recovery is needed", s.requireRecovery(s.createAbandonRequest("DE")).IsNeeded, false)
 		owner.requireCommit(0, "after the command")
 		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('D')), 0)
+	})
+}
+
+// D and E have the record that refers to the chunks.
+func TestKnownBugLostChunksAreNotListed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.blockCheckpoints()
+		s.blockMessages(selectTypes("DE", &wire.WriteChunk{}))
+		s.blockMessages(selectTypes("AB", &wire.Append{}))
+		owner, unblockCatchUps := s.openOn(memberLetters), s.blockCatchUps()
+		s.requireSuccess("commit chunks", owner.fillBlocks(0, chunkedBlockCount, 'c'))
+		owner.client.killProcess()
+		s.restartOnEmptyDisks("ABC")
+		unblockCatchUps()
+		s.databases = nil
+		report := s.requireRecovery(s.createAbandonRequest("ABC"))
+		knownbug.ExpectFailure(t, "a database that has lost only chunks is not listed", checkEqual(len(report.DamagedNames)+s.requireStatus().DamagedDatabaseCount > 0, true))
 	})
 }

@@ -16,14 +16,12 @@ import (
 
 func (s *scenario) createAcceptRequest(members string) *wire.Recover {
 	request := &wire.Recover{IsForced: true}
-	s.applyToMembers(members, func(host *nodeHost) { request.Nodes = append(request.Nodes, host.id) })
+	s.applyToMembers(members, func(host *nodeHost) { request.OldNodes = append(request.OldNodes, host.id) })
 	return request
 }
 
 func (s *scenario) createAbandonRequest(members string) *wire.Recover {
-	request := s.createAcceptRequest(members)
-	request.AbandonsDisks = true
-	return request
+	return &wire.Recover{AbandonedNodes: s.createAcceptRequest(members).OldNodes, IsForced: true}
 }
 
 // callLeadingMonitor returns the first reply that is not wire.StatusNotLeader.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // A restore of all servers but E undoes the second loss. At the third, A is down and E has the disk of the undone history.
@@ -45,6 +46,22 @@ func TestRestoredDisksStartAfterAnUndoneLoss(t *testing.T) {
 		s.getMember('E').cutPower()
 		restoreServers()
 		s.requireEqual("the map has a loss", s.monitors.getMap().GetLossVersion() > 0, false)
+		s.requireStoredValue('L')
+	})
+}
+
+// No running node can tell that the servers were restored, so no group waits.
+func TestAnnouncedRestoreGivesUpAnAbsentNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.commitBeforeLoss(memberLetters)
+		absent := s.getMember('E')
+		absent.cutPower()
+		s.copyServers("ABCD")()
+		request := s.createAcceptRequest("ABCD")
+		s.requireRefusedRecovery(request, "no answer from "+absent.id.GetName())
+		request.AbandonedNodes = []placement.NodeID{absent.id}
+		s.requireRecovery(request)
+		s.requireRefusedStarts(absent)
 		s.requireStoredValue('L')
 	})
 }

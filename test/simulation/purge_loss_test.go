@@ -187,3 +187,12 @@ func (o *observer) forgetHistory() {
 	clear(o.entryChecksums)
 	clear(o.opens)
 }
+
+// The floors of the group are above the required LSN of the lost name.
+func TestLostNameBelowTheFloorsIsListed(t *testing.T) {
+	runPurgeScenario(t, func(s *scenario) {
+		s.abandonLocks()
+		time.Sleep(time.Minute)
+		s.requireDamageUntilDelete(false)
+	})
+}

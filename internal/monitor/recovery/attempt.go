@@ -83,7 +83,7 @@ func validateRequest(clusterMap *placement.Map, request *wire.Recover) error {
 	if version := clusterMap.Settings.ClusterVersion; version < placement.HistoryVersion {
 		return fmt.Errorf("%w: the cluster version is %d, expected %d; upgrade every server first", wire.StatusInvalid, version, placement.HistoryVersion)
 	}
-	for _, id := range request.Nodes {
+	for _, id := range slices.Concat(request.OldNodes, request.AbandonedNodes) {
 		if node := clusterMap.GetNode(id); node == nil || node.Address == "" {
 			return fmt.Errorf("%w: the cluster has no %s", wire.StatusInvalid, id.GetName())
 		}

@@ -17,7 +17,7 @@ func CreateMigrationRequest(clusterMap *placement.Map) *wire.Recover {
 	if !clusterMap.HasLegacyLoss() || clusterMap.Settings.ClusterVersion < placement.HistoryVersion {
 		return nil
 	}
-	request := &wire.Recover{AbandonsDisks: true, IsForced: true}
+	request := &wire.Recover{IsForced: true}
 	for _, node := range clusterMap.Nodes {
 		if node.IsUp || !node.IsInitialized || node.IsGivenUp() {
 			continue
@@ -29,7 +29,7 @@ func CreateMigrationRequest(clusterMap *placement.Map) *wire.Recover {
 		if node.State != placement.NodeDraining || slices.ContainsFunc(clusterMap.Groups, mayNeedNode) {
 			return nil
 		}
-		request.Nodes = append(request.Nodes, node.ID)
+		request.AbandonedNodes = append(request.AbandonedNodes, node.ID)
 	}
 	return request
 }

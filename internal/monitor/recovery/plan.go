@@ -53,18 +53,14 @@ func createPlan(clusterMap *placement.Map, request *wire.Recover, disks surveys)
 			p.participants = append(p.participants, node.ID)
 		} else if node.IsInitialized && !node.IsGivenUp() {
 			p.absentNodes = append(p.absentNodes, node.ID)
-			if !request.AbandonsDisks || !slices.Contains(request.Nodes, node.ID) {
+			if !slices.Contains(request.AbandonedNodes, node.ID) {
 				unexpectedNodes = append(unexpectedNodes, node.ID)
 			}
 		}
 	}
 	if len(unexpectedNodes) > 0 {
-		return nil, fmt.Errorf("%w: no answer from %s; start each of these nodes, or name it in `picket node abandon` to give up its disk",
+		return nil, fmt.Errorf("%w: no answer from %s; start each of these nodes, or give up its disk by naming it after `abandon` or `accept-old-disk --abandon`",
 			wire.StatusInvalid, placement.JoinNodeNames(unexpectedNodes))
-	}
-	var oldNodes []placement.NodeID
-	if !request.AbandonsDisks {
-		oldNodes = request.Nodes
 	}
 	for _, group := range clusterMap.Groups {
 		absentMembers := slices.DeleteFunc(placement.ListNodes(group.Members), func(node placement.NodeID) bool { return disks[node] != nil })
@@ -72,12 +68,12 @@ func createPlan(clusterMap *placement.Map, request *wire.Recover, disks surveys)
 			return nil, fmt.Errorf("%w: group %d has no running majority; start at least %d of %s, on empty directories if their disks are gone",
 				wire.StatusInvalid, group.Index, missingCount, placement.JoinNodeNames(absentMembers))
 		}
-		if countUnreliableDisks(group, oldNodes, disks) > toleratedDiskCount {
+		if countUnreliableDisks(group, request.OldNodes, disks) > toleratedDiskCount {
 			p.affectedGroups = append(p.affectedGroups, group.Index)
 		}
 	}
 	isBlocked := func(index placement.GroupIndex) bool { return isGroupBlocked(clusterMap.Groups[index], disks) }
-	if request.AbandonsDisks && !slices.ContainsFunc(p.affectedGroups, isBlocked) {
+	if len(request.OldNodes) == 0 && !slices.ContainsFunc(p.affectedGroups, isBlocked) {
 		p.affectedGroups = nil // Repair replaces the disks, and no connection has to fail.
 	}
 	return p, nil

@@ -10,9 +10,10 @@ import (
 type Recover struct {
 	// Token is random. The leader starts one attempt for each value.
 	Token uint64
-	Nodes []placement.NodeID
-	// AbandonsDisks allows Nodes to be absent. Without it they must answer, and their disks count as old.
-	AbandonsDisks bool
+	// OldNodes count as restored, even if they have not noticed that.
+	OldNodes []placement.NodeID
+	// AbandonedNodes are the only ones that may be absent.
+	AbandonedNodes []placement.NodeID
 	// IsForced makes the change. Without it the reply only predicts the result.
 	IsForced bool
 }
@@ -20,8 +21,8 @@ type Recover struct {
 // CodeFields implements codec.Value.
 func (r *Recover) CodeFields(c *codec.Codec) {
 	codec.CodeFixed64(c, &r.Token)
-	codec.CodeSlice(c, &r.Nodes, codec.CodeInteger)
-	codec.CodeBool(c, &r.AbandonsDisks)
+	codec.CodeSlice(c, &r.OldNodes, codec.CodeInteger)
+	codec.CodeSlice(c, &r.AbandonedNodes, codec.CodeInteger)
 	codec.CodeBool(c, &r.IsForced)
 }
 

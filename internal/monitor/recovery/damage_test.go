@@ -1,0 +1,70 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+const testName = "orders"
+
+// createLog returns a home log with a checkpoint of no blocks, and with the records from firstLSN to lastLSN.
+func createLog(exists bool, checkpointLSN, firstLSN, lastLSN uint64) []wire.LogSurvey {
+	log := wire.LogSurvey{State: wire.LockState{Name: testName, Lock: wire.Lock{Epoch: 3}, Last: wire.Position{LSN: lastLSN, Exists: exists}}}
+	if log.State.Checkpoint.LSN, log.State.Checkpoint.Exists = checkpointLSN, exists; lastLSN > checkpointLSN {
+		log.Ranges = []wire.RecordRange{{FirstLSN: firstLSN, Count: lastLSN + 1 - firstLSN}}
+	}
+	return []wire.LogSurvey{log}
+}
+
+func createShard(version, blockCount uint64) []wire.ShardState {
+	return []wire.ShardState{{Name: testName, Epoch: 3, AppliedLSN: version, MaxWrittenLSN: version, BlockCount: blockCount}}
+}
+
+func TestRequirementsAndDamage(t *testing.T) {
+	purged, tombstone := wire.GroupSurvey{Floors: wire.Floors{Epoch: 50, Purged: 50}}, wire.GroupSurvey{Logs: createLog(false, 40, 0, 40)}
+	log := wire.GroupSurvey{Logs: createLog(true, 10, 11, 12)}
+	for name, test := range map[string]struct {
+		members                    []wire.GroupSurvey
+		legacyLossCount            uint32
+		expectedLSN, expectedEpoch uint64
+		isDamaged                  bool
+	}{
+		"shard at the last record":      {members: []wire.GroupSurvey{log, {Shards: createShard(12, 1)}}, expectedLSN: 12},
+		"last record without successor": {members: []wire.GroupSurvey{log}, expectedLSN: 11},
+		"shard ahead":                   {members: []wire.GroupSurvey{log, {Shards: createShard(13, 1)}}, expectedLSN: 13, isDamaged: true},
+		"empty shard ahead":             {members: []wire.GroupSurvey{log, {Shards: createShard(13, 0)}}, expectedLSN: 13, isDamaged: true},
+		"hint ahead":                    {members: []wire.GroupSurvey{log, {Hints: []wire.HintRange{{Name: testName, Target: 13}}}}, expectedLSN: 13, isDamaged: true},
+		"records on two disks":          {members: []wire.GroupSurvey{log, {Logs: createLog(true, 10, 13, 15)}}, expectedLSN: 14},
+		"gap":                           {members: []wire.GroupSurvey{log, {Logs: createLog(true, 10, 14, 14)}}, expectedLSN: 13, isDamaged: true},
+		"lost creation and deletion":    {members: []wire.GroupSurvey{{Shards: createShard(30, 0)}}, expectedEpoch: 30},
+		"interrupted skip":              {members: []wire.GroupSurvey{{Logs: createLog(false, 0, 1, 1)}, tombstone}},
+		"remains during a purge":        {members: []wire.GroupSurvey{purged, purged, tombstone, {Shards: createShard(30, 1)}}, expectedEpoch: 30},
+		"too few denials": {
+			members: []wire.GroupSurvey{purged, purged, {Shards: createShard(30, 1)}}, expectedLSN: 30, expectedEpoch: 30, isDamaged: true,
+		},
+		"denials after a loss of an earlier release": {
+			members: []wire.GroupSurvey{purged, purged, purged, {Shards: createShard(30, 1)}}, legacyLossCount: 1, expectedLSN: 30, expectedEpoch: 30, isDamaged: true,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group, disks := &placement.Group{LossCount: test.legacyLossCount}, surveys{}
+			for index := range placement.MaxMemberCount {
+				node := placement.NodeID(index + 1)
+				if group.Members = append(group.Members, placement.Member{Node: node}); index < len(test.members) {
+					disks[node] = &wire.DiskSurvey{Groups: test.members[index : index+1]}
+				}
+			}
+			clusterMap := &placement.Map{Layout: placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 1}, Groups: []*placement.Group{group}}
+			var expected []wire.Requirement
+			if test.expectedLSN+test.expectedEpoch > 0 {
+				expected = []wire.Requirement{{Name: testName, LSN: test.expectedLSN, Epoch: test.expectedEpoch}}
+			}
+			require.Equal(t, expected, computeRequirements(clusterMap, &plan{affectedGroups: []placement.GroupIndex{0}}, disks))
+			require.Equal(t, test.isDamaged, len(listDamagedNames(clusterMap, disks, disks)) > 0)
+		})
+	}
+}
