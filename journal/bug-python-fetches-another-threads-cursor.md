@@ -54,6 +54,7 @@ This needs `check_same_thread=False` and a Picket database.
 
 - An SQL function of a `SELECT` runs another kind of statement while a second thread writes. The function holds SQLite's mutex and waits for the lock, whose owner waits for the mutex, so it fails after 30 s.
   I rejected skipping the lock within `sqlite3_step`: the owner can be between the rows of a write, and the function's write would then return without a commit. With 0.2.0 and Python 3.13, the tester's program hung.
+  The test's script hangs with Python 3.14.8 and SQLite 3.54.1, also on 0.2.1, and finished in one run without the extension. The owner probably waits for the mutex with the GIL held, so the timeout cannot run.
 
 A write in a converter of a cursor that has outlasted a rollback is refused, because that cursor cannot be buffered during its own fetch.
 
