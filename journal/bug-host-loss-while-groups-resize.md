@@ -27,14 +27,10 @@ The first version ignored the removed node after an `abandon`, because it could 
 A model that tested the fix lost commits in two more ways. An `abandon` of two members also gave up a removed node that was only stopped. The group now waits for that node unless the command names it.
 And an `abandon` ignored the node that was swapped out before a removed successor, although it had the last copies. It is now a further source too, once the command has lowered the count.
 
-## What remains
+## What remained
 
-These are outages and lose no commit. No fix was tried, because they were found too late for a safe change of the quorums or the planner.
-
-- A host with two members that stays down while a group changes between four and five members is not replaced. A catch-up has two sources and needs three, so the planner changes no member. A model that tested the core saw all 24 databases fail.
-  A member that has voted throughout a removal could count its own copy. Starting the dead nodes on empty directories ends the outage.
-- A member that dies while a group shrinks from four members to three is not replaced. The other two need it as a source, and the planner changes no member while they lag. A start on an empty directory ends that.
-- The loss of a host with two members stops a group that is removing an unfinished successor. The node that was swapped out cannot tell whether that successor has voted, so it counts only after `node abandon`.
+Three outages, which lost no commit: a host that stayed down during a change between four and five members, a member that died while a group shrank to three,
+and the loss of a host while a group removed an unfinished successor. [One rule](member-changes.md) has ended them, and replaced the special cases above.
 
 ## Cost
 
@@ -44,4 +40,3 @@ Monitors of release 0.2.0 do not set the field, and its nodes do not ask the rem
 ## Tests
 
 `test/simulation/resize_test.go`. Its `TestPromise` tests fail without the fix, and each `TestRule` test has a mutation.
-`TestKnownBugHostThatDiesWhileAGroupShrinksToFourStays`, `TestKnownBugMemberThatDiesWhileAGroupShrinksToThreeStays` and `TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode` have the expected failures.

@@ -21,6 +21,10 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	quorum := catchup.Quorum{Map: clusterMap, Row: row, Self: n.options.ID, HasOwnCopy: func() bool {
 		return n.locks.GetCatchUpGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index)
 	}}
+	g := &n.groups[row.Index]
+	g.mutex.Lock()
+	quorum.CatchUpGeneration = g.CatchUpGeneration
+	g.mutex.Unlock()
 	candidates, _ := quorum.ListCandidates()
 	collector := n.listRemoteLocks(clusterMap, request, candidates)
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
@@ -29,7 +33,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
 		n.excludeOldSources(collector)
-		answers = classifyResponses(collector, quorum.IsFirstCatchUp())
+		answers = classifyResponses(collector)
 	}
 	selected := quorum.SelectSources(answers)
 	var awaited []placement.NodeID
@@ -42,14 +46,13 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 		awaited = slices.DeleteFunc(candidates, func(node placement.NodeID) bool { return answers[node].HasCopy() })
 		err = &fanout.ShortfallError{SuccessCount: len(selected), RequiredCount: requiredCount, Failures: collector.Failures}
 	}
-	g := &n.groups[row.Index]
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.awaitedNodes = awaited
 	return sources, isResuming, err
 }
 
-func classifyResponses(collector *fanout.Collector, isFirstCatchUp bool) catchup.Answers {
+func classifyResponses(collector *fanout.Collector) catchup.Answers {
 	answers := catchup.Answers{}
 	for _, response := range slices.Concat(collector.Successes, collector.Failures) {
 		switch {
@@ -61,7 +64,7 @@ func classifyResponses(collector *fanout.Collector, isFirstCatchUp bool) catchup
 			answers[response.Node] = catchup.Failed
 		case response.Reply.Body.(*wire.LockList).IsVoter:
 			answers[response.Node] = catchup.Voter
-		case isFirstCatchUp && response.Reply.Body.(*wire.LockList).WasVoter:
+		case response.Reply.Body.(*wire.LockList).WasVoter:
 			answers[response.Node] = catchup.FormerVoter
 		default:
 			answers[response.Node] = catchup.Restarted

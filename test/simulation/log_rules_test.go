@@ -195,7 +195,7 @@ func TestRuleRestartDuringChangeReadsBothQuorums(t *testing.T) {
 		owner.client.killProcess()
 		unblockB := s.blockMessages(selectTypes("B", &wire.ListLocks{}))
 		unblockA := s.blockMessages(selectTypes("A", &wire.ListLocks{}))
-		s.blockMessages(selector{client: s.getMember('A').name, members: "E", types: []wire.Message{&wire.ListLocks{}}})
+		s.blockMessages(selectTypes("E", &wire.ListLocks{}))
 		s.drainMember('E')
 		s.requireEqual("source count", int(s.monitors.getMap().Groups[0].SourceCount), 3)
 		s.restartOnDisk('A', snapshot)

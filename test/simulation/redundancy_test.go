@@ -154,20 +154,21 @@ func (s *scenario) destroyAndDrain(lost *nodeHost, drainDelay time.Duration) {
 }
 
 // Two members of a group without a spare are destroyed, and no operator replaces them. The group
-// cannot shrink, but it keeps every promise, has three copies of all data, and reports its state.
+// keeps every promise, has three copies of all data, and reports its state.
 func TestPromiseTwoDestroyedMembersNeedNoReplacement(t *testing.T) {
 	for name, test := range map[string]struct {
 		nodeCount int
 		// A sixth node is destroyed too. It replaces A before the monitors know that.
 		destroyedLetters string
-		// Without a delay the monitors start to remove one member, and that catch-up then lacks a source.
+		// Without a delay the monitors start to remove one member, and the group shrinks to three. Otherwise it cannot shrink.
 		drainDelay time.Duration
+		expected   status.Health
 	}{
-		"standbys":                  {5, "DE", time.Minute},
-		"replicas":                  {5, "AB", time.Minute},
-		"standbys during a removal": {5, "DE", 0},
-		"replicas during a removal": {5, "AB", 0},
-		"member and new member":     {6, "AB", 0},
+		"standbys":                  {5, "DE", time.Minute, status.Degraded},
+		"replicas":                  {5, "AB", time.Minute, status.Degraded},
+		"standbys during a removal": {5, "DE", 0, status.Healthy},
+		"replicas during a removal": {5, "AB", 0, status.Healthy},
+		"member and new member":     {6, "AB", 0, status.Degraded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWith(t, func(changed *settings) {
@@ -191,7 +192,7 @@ func TestPromiseTwoDestroyedMembersNeedNoReplacement(t *testing.T) {
 				for range 3 {
 					time.Sleep(recoveryTimeout)
 					s.requireSuccess("replicate the log", s.checkLogCopies(s.model))
-					s.requireEqual("health", s.evaluateStatus().Health, status.Degraded)
+					s.requireEqual("health", s.evaluateStatus().Health, test.expected)
 					successor := s.openOn(memberLetters)
 					s.requireEqual("state after the takeover", successor.state, owner.state)
 					s.requireSuccess("read", successor.verifyContent())

@@ -8,7 +8,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -84,8 +83,8 @@ func TestPromiseAbandonWaitsForAStoppedRemovedNode(t *testing.T) {
 	})
 }
 
-// E's successor is removed before it has caught up, so E is no source until the operator has abandoned the disks.
-func TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode(t *testing.T) {
+// E's successor is removed before it has caught up. Only E then has the commits.
+func TestPromiseRemovalOfASuccessorSurvivesTheLossOfAHost(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
 		s.blockCheckpoints()
@@ -97,47 +96,61 @@ func TestPromiseAbandonKeepsTheCommitsOfASwappedOutNode(t *testing.T) {
 		s.requireEqual("F is a member", s.isMember(successor.id), true)
 		s.sendDrain(successor.id, false)
 		s.requireSuccess("remove F", s.waitUntil(func() error { return checkEqual(s.isMember(successor.id), false) }))
-		s.applyToMembers("CD", (*nodeHost).killProcess)
+		s.wipeDisks([]*nodeHost{s.getMember('C'), s.getMember('D')})
 		unblock()
-		s.restartOnEmptyDisks("CD")
-		time.Sleep(recoveryTimeout)
-		knownbug.ExpectFailure(t, "the loss of a host stops a group that removes an unfinished successor", s.checkVote(s.getMember('C')))
-		s.requireRecovery(s.createAbandonRequest("CD"))
+		s.verifyOn("ABCD", owner)
+	})
+}
+
+func TestPromiseMemberThatDiesWhileAGroupShrinksToThreeIsReplaced(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) {
+		useShortLossTimeouts(changed)
+		changed.NodeCount = placement.ReplicaCount + 1
+	}, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		unblock, lost := s.blockCatchUps(), s.getMember('C')
+		owner := s.commitAndCrash("BCD")
+		s.drainMember('D')
+		s.applyToMembers("CD", destroyNode)
+		unblock()
+		s.nodes[s.NodeCount].startProcess()
+		s.requireSuccess("replace C", s.waitUntil(func() error { return checkEqual(s.isMember(lost.id), false) }))
+		s.requireSuccess("vote", s.waitUntil(func() error { return s.checkVote(s.nodes[s.NodeCount]) }))
 		s.verifyOn(memberLetters, owner)
 	})
 }
 
-// Each of the two other members needs the dead one as a source, and the planner changes no member while they lag.
-func TestKnownBugMemberThatDiesWhileAGroupShrinksToThreeStays(t *testing.T) {
-	runScenarioWith(t, func(changed *settings) {
-		changed.NodeCount, changed.Timeouts.Promote, changed.Timeouts.Lost = placement.ReplicaCount+1, 5*time.Second, 10*time.Second
-	}, func(s *scenario) {
-		s.createStripes()
-		unblock, lost := s.blockCatchUps(), s.getMember('C')
-		s.drainMember('D')
-		lost.replaceDisk(nil)
+// C and D stay down. The cluster has no spare, so the group needs E again until new nodes join.
+func TestPromiseGroupThatShrinksToFourSurvivesADeadHost(t *testing.T) {
+	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
+		owner, unblock := s.interruptRemovalOfE("CDE")
+		s.applyToMembers("CD", destroyNode)
 		unblock()
-		s.nodes[s.NodeCount].startProcess()
-		time.Sleep(recoveryTimeout)
-		knownbug.ExpectFailure(t, "a member that dies while its group shrinks to three is not replaced", checkEqual(s.isMember(lost.id), false))
-		lost.startProcess()
-		s.requireHealth()
+		s.verifyOn("ABE", owner)
+		spare := s.nodes[s.NodeCount]
+		spare.startProcess()
+		s.requireSuccess("replace C or D", s.waitUntil(func() error { return s.checkVote(spare) }))
 	})
 }
 
-// C and D stay down, so no member has three sources, and the planner changes no member while they lag.
-func TestKnownBugHostThatDiesWhileAGroupShrinksToFourStays(t *testing.T) {
-	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
-		owner, unblock := s.interruptRemovalOfE("CDE")
-		lost := []*nodeHost{s.getMember('C'), s.getMember('D')}
-		s.applyToMembers("CD", (*nodeHost).killProcess)
+func TestPromiseGroupThatGrowsToFiveSurvivesADeadHost(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.NodeCount = placement.MaxMemberCount - 1 }, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		unblock, added := s.blockCatchUps(), s.nodes[s.NodeCount]
+		owner := s.commitAndCrash("BCD")
+		added.startProcess()
+		s.requireSuccess("add E", s.waitUntil(func() error { return checkEqual(s.isMember(added.id), true) }))
+		s.applyToMembers("CD", destroyNode)
 		unblock()
-		s.nodes[s.NodeCount].startProcess()
-		time.Sleep(recoveryTimeout)
-		knownbug.ExpectFailure(t, "a host that dies while a group shrinks to four is not replaced", checkEqual(s.evaluateStatus().Groups.Unavailable, 0))
-		s.wipeDisks(lost)
-		s.verifyOn("ABCD", owner)
+		s.verifyOn("ABE", owner)
 	})
+}
+
+func destroyNode(host *nodeHost) {
+	host.setRetired(true)
+	host.replaceDisk(nil)
 }
 
 func useShortLossTimeouts(changed *settings) {
@@ -148,8 +161,7 @@ func TestPromiseMemberThatDiesDuringARemovalIsReplaced(t *testing.T) {
 	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
 		owner, unblock := s.interruptRemovalOfE("CDE")
 		lost := s.getMember('D')
-		lost.setRetired(true)
-		lost.replaceDisk(nil)
+		destroyNode(lost)
 		unblock()
 		s.nodes[s.NodeCount].startProcess()
 		s.requireSuccess("replace D", s.waitUntil(func() error { return checkEqual(s.isMember(lost.id), false) }))
@@ -229,10 +241,10 @@ func TestRuleSuccessorThatHasVotedTrustsNoFormerVoter(t *testing.T) {
 func listResizeMutations() []mutation {
 	return []mutation{
 		{"first catch-up of an added member", harness.Patch{
-			Path: "internal/node/catchup/quorum.go", Function: "IsFirstCatchUp", Statement: "return q.isNewMember()",
+			Path: "internal/node/catchup/slot.go", Function: "hasOwnAcknowledgements", Statement: "return true",
 		}, "TestRuleAddedMemberThatHasVotedNeedsThreeSources", "E votes"},
 		{"first catch-up of a successor", harness.Patch{
-			Path: "internal/node/catchup/quorum.go", Function: "IsFirstCatchUp", Statement: "return q.isNewMember()",
+			Path: "internal/node/catchup/slot.go", Function: "hasOwnAcknowledgements", Statement: "return true",
 		}, "TestRuleSuccessorThatHasVotedTrustsNoFormerVoter", "F votes"},
 	}
 }

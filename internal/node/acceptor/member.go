@@ -6,6 +6,7 @@ package acceptor
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -66,10 +67,11 @@ func (m *Member) IsVoter(row *placement.Group, node placement.NodeID) bool {
 	return isMember && m.CatchUpGeneration >= member.Joined
 }
 
-// WasVoter reports whether node is the only one that the unfinished change has swapped out, and the process had caught up before.
-// It then has all that node has acknowledged. Of several such nodes, the others may have voted in its stead.
+// WasVoter reports whether node is in row.Replaced, and the process had caught up before. It then has all that node has acknowledged.
+// Release 0.2.1 takes one such node for all of them, although the others may have voted in its stead.
 func (m *Member) WasVoter(row *placement.Group, node placement.NodeID) bool {
-	return len(row.Replaced) == 1 && row.Replaced[0].Node == node && m.CatchUpGeneration >= row.Replaced[0].Joined
+	return (row.ListsAllReplaced || len(row.Replaced) == 1) &&
+		slices.ContainsFunc(row.Replaced, func(former placement.Member) bool { return former.Node == node && m.CatchUpGeneration >= former.Joined })
 }
 
 // NeedsCatchUp reports whether node, which is a member of row, must catch up. After a

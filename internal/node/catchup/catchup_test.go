@@ -26,14 +26,13 @@ func createQuorum(changes ...func(*Quorum)) *Quorum {
 
 // replaceMember makes node 1 the successor of node 6, and in a second call also of node 7.
 func replaceMember(q *Quorum) {
-	q.Row.Members[0].Joined, q.Row.ChangeGeneration = 9, 9
+	q.Row.Members[0].Joined, q.Row.ChangeGeneration, q.Row.ListsAllReplaced = 9, 9, true
 	q.Row.Replaced = append(q.Row.Replaced, placement.Member{Node: placement.NodeID(6 + len(q.Row.Replaced)), Joined: 1})
 }
 
 func shareHostWithNode2(q *Quorum) { q.Map.GetNode(2).HostLabel = q.Map.GetNode(1).HostLabel }
 func stopNode5(q *Quorum)          { q.Map.GetNode(5).IsUp = false }
 func stopNode6(q *Quorum)          { q.Map.GetNode(6).IsUp = false }
-func acceptOldDisk(q *Quorum)      { q.FollowsAcceptance = true }
 func keepOwnCopy(q *Quorum)        { q.HasOwnCopy = func() bool { return true } }
 
 // parseAnswers reads one character for each node from 2 on: the initial of its Answer, or '.' for Pending.
@@ -78,9 +77,6 @@ func TestQuorum(t *testing.T) {
 		"swap back, one failure":        {createQuorum(replaceMember, keepOwnCopy), "VVBBF", decision{"[2 3]", 3, false}},
 		"two swaps, five copies":        {createQuorum(replaceMember, replaceMember), "VRR.RR", decision{"[2]", 3, true}},
 		"two predecessors count as one": {createQuorum(replaceMember, replaceMember), "VBBBRR", decision{"[2 6 7]", 4, false}},
-		"accepted disk, three voters":   {createQuorum(acceptOldDisk), "VVV.", decision{"[2 3 4]", 3, false}},
-		"accepted disk, last node up":   {createQuorum(acceptOldDisk), "VVR.", decision{"[2 3 4]", 4, true}},
-		"accepted disk, last node down": {createQuorum(acceptOldDisk, stopNode5), "VVR.", decision{"[2 3 4]", 3, false}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			q, answers := test.quorum, parseAnswers(test.answers)
@@ -133,7 +129,6 @@ func TestResumption(t *testing.T) {
 		"pending node is up":      {createQuorum(proveCopy), "VVF.", true, true},
 		"pending node is down":    {createQuorum(proveCopy, stopNode5), "VVF.", true, false},
 		"third source is unready": {createQuorum(proveCopy), "VVNF", false, false},
-		"accepted disk":           {createQuorum(proveCopy, acceptOldDisk), "VVFF", false, false},
 	} {
 		require.Equal(t, test.canResume, test.quorum.CanResume(parseAnswers(test.answers)), name)
 		require.Equal(t, test.awaitsAnswer, test.quorum.AwaitsAnswer(parseAnswers(test.answers), false), name)

@@ -15,8 +15,7 @@ const (
 	Pending Answer = iota
 	// Voter means that the node has listed its locks, and votes.
 	Voter
-	// FormerVoter means that the node has listed its locks, and has voted until it was swapped out. Its disk cannot be old.
-	// Unless Quorum.IsFirstCatchUp, such a node counts as Restarted.
+	// FormerVoter means that the node has listed its locks, and has voted until it was swapped out or removed. Its disk cannot be old.
 	FormerVoter
 	// Restarted means that the node has listed the locks on its disk, and does not vote yet.
 	Restarted
@@ -39,8 +38,8 @@ type Quorum struct {
 	Map  *placement.Map
 	Row  *placement.Group
 	Self placement.NodeID
-	// FollowsAcceptance says that an operator has accepted the old disk of a member since the previous catch-up.
-	FollowsAcceptance bool
+	// CatchUpGeneration is that of the latest catch-up of the running process of Self, or 0.
+	CatchUpGeneration uint64
 	// HasOwnCopy reports whether the disk of Self has a copy that is not known to be old. An answer can change that.
 	HasOwnCopy func() bool
 	// HasProvenCopy says that Self has restarted, and that a Watermark proves that its disk has all that it has acknowledged in Row.
@@ -55,8 +54,7 @@ func (q *Quorum) ListCandidates() (nodes []placement.NodeID, sufficientCount int
 	others := ListOtherMembers(q.Row, q.Self)
 	replaced := placement.ListNodes(q.Row.Replaced)
 	if !q.isNewMember() {
-		// Three of the former five members include two of the present four, so they intersect the quorums of both.
-		if q.Row.HasRemovedSource || q.isRemovalOverridden() {
+		if q.readsFormerMembers() {
 			return slices.Concat(others, replaced), 0
 		}
 		return others, 0
@@ -74,18 +72,6 @@ func (q *Quorum) ListCandidates() (nodes []placement.NodeID, sufficientCount int
 func (q *Quorum) isNewMember() bool {
 	self, _ := q.Row.FindMember(q.Self)
 	return self.Joined == q.Row.ChangeGeneration
-}
-
-// isRemovalOverridden reports whether the group shrinks from five members to four, and an operator has lowered its count of sources.
-func (q *Quorum) isRemovalOverridden() bool {
-	return q.Row.IsRemoval() && len(q.Row.Members) == placement.MaxMemberCount-1 && q.Row.SourceCount < placement.CountCatchUpSources(placement.MaxMemberCount)
-}
-
-// IsFirstCatchUp reports whether Self is a new member that cannot have voted, and no operator has lowered the number of its sources.
-// An earlier process may have acknowledged records that only two other members have, and a swapped-out node has not.
-func (q *Quorum) IsFirstCatchUp() bool {
-	return q.isNewMember() && q.Map.GetNode(q.Self).BootVersion <= q.Row.ChangeGeneration &&
-		q.Row.SourceCount >= placement.CountCatchUpSources(len(q.Row.Members))
 }
 
 // selectCandidates returns the candidates that have given one of the expected answers.
@@ -120,25 +106,6 @@ func (q *Quorum) SelectSources(answers Answers) []placement.NodeID {
 	return copies
 }
 
-// countNeededSources returns Row.SourceCount, and one more for a former member that can answer after an operator has
-// lowered that count. It is then the number of members that remain, and a former member replaces none of them.
-func (q *Quorum) countNeededSources(answers Answers) int {
-	canAnswer := func(removed placement.Member) bool {
-		return answers[removed.Node].HasCopy() || answers[removed.Node] != Blank && q.Map.GetNode(removed.Node).IsUp
-	}
-	if q.isRemovalOverridden() && slices.ContainsFunc(q.Row.Replaced, canAnswer) {
-		return int(q.Row.SourceCount) + 1
-	}
-	return int(q.Row.SourceCount)
-}
-
-// lacksMember reports whether a catch-up after an acceptance still needs a node
-// that is up. An accepted disk lacks commits that any other member may have.
-func (q *Quorum) lacksMember(answers Answers) bool {
-	return q.FollowsAcceptance && CountMissingVoters(q.Row, len(q.selectCandidates(answers, Voter))) > 0 &&
-		CountUpNodes(q.Map, q.listUnknown(answers)) > 0
-}
-
 // AwaitsAnswer reports whether the caller should wait for a further answer. With awaitsAll it does so although it has enough sources.
 func (q *Quorum) AwaitsAnswer(answers Answers, awaitsAll bool) bool {
 	candidates, _ := q.ListCandidates()
@@ -147,10 +114,13 @@ func (q *Quorum) AwaitsAnswer(answers Answers, awaitsAll bool) bool {
 	if pendingCount == 0 || pendingCount <= downCount && len(q.selectCandidates(answers, NotReady)) > 0 {
 		return false
 	}
-	if !awaitsAll && q.CanResume(answers) && CountUpNodes(q.Map, q.selectCandidates(answers, Pending)) == 0 {
+	sourceCount := len(q.SelectSources(answers))
+	isSufficient := sourceCount >= q.CountRequiredSources(answers)
+	if !awaitsAll && (isSufficient || q.CanResume(answers)) && CountUpNodes(q.Map, q.selectCandidates(answers, Pending)) == 0 {
 		return false
 	}
-	return awaitsAll || len(q.SelectSources(answers)) < q.countNeededSources(answers) || q.lacksMember(answers)
+	// Fewer sources than that can have all records, but do not tell when the leases end.
+	return awaitsAll || !isSufficient || sourceCount < int(q.Row.SourceCount)
 }
 
 // CanResume reports whether Self may vote without the required sources. With a proven copy it equals a process
@@ -159,32 +129,14 @@ func (q *Quorum) AwaitsAnswer(answers Answers, awaitsAll bool) bool {
 // A node that is up and not ready will soon allow a catch-up, which also finds out when the leases end.
 func (q *Quorum) CanResume(answers Answers) bool {
 	members := slices.DeleteFunc(ListOtherMembers(q.Row, q.Self), func(node placement.NodeID) bool { return !answers[node].HasCopy() })
-	return q.HasProvenCopy && !q.FollowsAcceptance && CountMissingVoters(q.Row, 1+len(members)) == 0 &&
+	return q.HasProvenCopy && CountMissingVoters(q.Row, 1+len(members)) == 0 &&
 		CountUpNodes(q.Map, q.selectCandidates(answers, NotReady)) == 0
 }
 
 // CountRequiredSources returns how many nodes SelectSources must return for the catch-up to proceed.
 func (q *Quorum) CountRequiredSources(answers Answers) int {
-	requiredCount := q.countNeededSources(answers)
-	sources, replaced := q.SelectSources(answers), placement.ListNodes(q.Row.Replaced)
-	members := slices.DeleteFunc(slices.Clone(sources), func(node placement.NodeID) bool { return slices.Contains(replaced, node) })
-	// All replaced members together stand for one member, however many blank members have answered.
-	if len(members) < requiredCount-1 || q.lacksMember(answers) {
-		return max(requiredCount, len(sources)+1)
-	}
-	if !q.isNewMember() || len(q.listUnknown(answers)) > 0 {
-		return requiredCount
-	}
-	if candidates, _ := q.ListCandidates(); q.HasOwnCopy() && len(candidates) >= len(q.Row.Members) {
-		// The new member was swapped out and back in. It has read all other copies, so its own counts.
-		return requiredCount - 1
-	}
-	// Until an added member votes, every quorum is one of the smaller group.
-	smallerCount := int(placement.CountCatchUpSources(len(q.Row.Members) - 1))
-	if len(replaced) == 0 && q.IsFirstCatchUp() && len(q.selectCandidates(answers, Voter)) >= smallerCount {
-		return min(requiredCount, smallerCount)
-	}
-	return requiredCount
+	sources := q.SelectSources(answers)
+	return len(sources) + int(q.Row.SourceCount) - q.countReadSlots(answers, sources)
 }
 
 // CountMissingVoters returns how many voters beyond voterCount intersect every majority that has granted

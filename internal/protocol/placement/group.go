@@ -29,6 +29,12 @@ func (m *Member) CodeFields(c *codec.Codec) {
 }
 
 // Group is one row of the placement table.
+//
+// Each member has a slot. An unfinished change concerns only one of them, the changing slot, which can
+// pass through several nodes and be vacant in between. The nodes of a host have had at most two slots.
+//
+// Invariant: at every step of every change, the loss of any one host leaves enough slots for each catch-up.
+// The group therefore has a majority as soon as three nodes can be its members, and its lost members can be replaced.
 type Group struct {
 	Index GroupIndex
 	// Generation is the map version at which the row last changed or a member last restarted.
@@ -42,8 +48,8 @@ type Group struct {
 	// ChangeGeneration is the generation of the unfinished change to the set of
 	// members, or 0. Every member catches up at that generation or a later one.
 	ChangeGeneration uint64
-	// Replaced lists the nodes that the unfinished change has swapped out: more than one if
-	// a new member was swapped again. They keep their data and answer the new member's catch-up. See also HasRemovedSource.
+	// Replaced lists the former members of the changing slot, each with the Joined of its first
+	// membership. They keep their data and answer catch-ups. See also ListsAllReplaced.
 	Replaced []Member
 	// SourceCount is the number of other members that a catch-up must read; see CountCatchUpSources.
 	SourceCount uint8
@@ -60,9 +66,11 @@ type Group struct {
 	LossVersion uint64
 	// RecoveredGeneration is the generation at which the last committed one of those recoveries has merged the logs.
 	RecoveredGeneration uint64
-	// HasRemovedSource says that the unfinished change is the removal of the only node in Replaced, which answers every member's catch-up.
-	// Release 0.2.0 drops the field, and can keep a swapped-out node in Replaced when it removes the successor.
-	HasRemovedSource bool
+	// ListsAllReplaced says that Replaced and EarlierJoined cover every membership of the changing slot, also one that a removal has ended.
+	// Release 0.2.1 sets it only for the removal of a single node, and would misread any other case.
+	ListsAllReplaced bool
+	// EarlierJoined is the Joined that the new member had in Replaced if it has returned from there, or 0.
+	EarlierJoined uint64
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -73,10 +81,11 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		codec.CodeValues(c, &g.Demotions)
 		codec.CodeBool(c, &g.IsLossRanked)
 		codec.CodeBool(c, &g.IsLossSearched)
-		codec.CodeBool(c, &g.HasRemovedSource)
+		codec.CodeBool(c, &g.ListsAllReplaced)
 		codec.CodeBool(c, &g.IsLossMigrated)
 		codec.CodeInteger(c, &g.LossVersion)
 		codec.CodeInteger(c, &g.RecoveredGeneration)
+		codec.CodeInteger(c, &g.EarlierJoined)
 	})
 }
 

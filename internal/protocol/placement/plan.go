@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 const (
 	// maxIncomingCount limits the unfinished catch-ups and shard copies that moves put on one node.
@@ -41,6 +44,8 @@ type planner struct {
 	incomingCounts []int
 	// groupSize is the number of members that the active nodes allow.
 	groupSize int
+	// listUndrainedNodes caches findUndrainedNodes.
+	listUndrainedNodes func() []NodeID
 }
 
 // Plan takes each group at most one step towards its goal: three replicas
@@ -50,7 +55,7 @@ type planner struct {
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
-	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.promoteStandby)
+	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby)
 	p.applyFirstStep(p.evictMember, p.addMember)
 	p.applyFirstStep(p.separateHosts)
 	// The imbalance that a demotion causes ends with the return of its node.
@@ -83,7 +88,7 @@ func newPlanner(editor *Editor, observer Observer) *planner {
 		}
 	}
 	p.balancer = newBalancer(base, targets)
-	p.groupSize = p.computeGroupSize()
+	p.groupSize, p.listUndrainedNodes = p.computeGroupSize(), sync.OnceValue(p.findUndrainedNodes)
 	for _, group := range base.Groups {
 		for index, member := range group.Members {
 			if member.Joined == group.ChangeGeneration || group.Leaving != 0 && index == incomingReplicaIndex {
@@ -115,27 +120,14 @@ func (p *planner) countVoters(group *Group, excludedIndex int) int {
 	return countOthers(group.Members, excludedIndex, func(member Member) bool { return p.isVoting(group, member) })
 }
 
-// listLaggingMembers returns the members for which the group's change still waits:
-// the new member, or after a removal all that have not caught up since.
-func (p *planner) listLaggingMembers(group *Group) []Member {
-	if group.ChangeGeneration == 0 {
-		return nil
-	}
-	hasNewMember := slices.ContainsFunc(group.Members, func(member Member) bool { return member.Joined == group.ChangeGeneration })
-	return slices.DeleteFunc(slices.Clone(group.Members), func(member Member) bool {
-		return hasNewMember && member.Joined != group.ChangeGeneration ||
-			p.observer.GetProgress(group, member).CatchUpGeneration >= group.ChangeGeneration
-	})
-}
-
 // finishSteps ends the member change, the shard copy and the operator's override that have completed.
 func (p *planner) finishSteps(group Group) bool {
 	next := group
 	normalCount := CountCatchUpSources(len(group.Members))
 	lagging := p.listLaggingMembers(&group)
 	if len(lagging) == 0 {
-		next.ChangeGeneration, next.Replaced, next.SourceCount = 0, nil, min(group.SourceCount, normalCount)
-		next.HasRemovedSource = false
+		next.endChange()
+		next.SourceCount = min(group.SourceCount, normalCount)
 	}
 	if group.SourceCount < normalCount && !slices.ContainsFunc(lagging, p.isUp) {
 		if voterCount := p.countVoters(&group, -1); voterCount >= group.CountMajority() && voterCount == countOthers(group.Members, -1, p.isUp) {
@@ -184,21 +176,6 @@ func (p *planner) canMoveReplica(group *Group, index int) bool {
 		index == incomingReplicaIndex || node.State != NodeActive)
 }
 
-// canChangeMember reports whether the member at index can be swapped or removed
-// now, or one added if index is the member count.
-func (p *planner) canChangeMember(group *Group, index int) bool {
-	lagging := p.listLaggingMembers(group)
-	if group.ChangeGeneration != 0 && (len(lagging) != 1 || findMemberIndex(group.Members, lagging[0].Node) != index) {
-		return false
-	}
-	requiredCount := int(CountCatchUpSources(max(len(group.Members), index+1)))
-	if index < len(group.Members) && p.isUp(group.Members[index]) {
-		// Commits must continue while the new member catches up.
-		requiredCount = min(len(group.Members)-1, ReplicaCount)
-	}
-	return p.countVoters(group, index) >= requiredCount
-}
-
 func (p *planner) listPromotable(group *Group) []NodeID {
 	var standbys []NodeID
 	for _, standby := range group.Members[ReplicaCount:] {
@@ -243,54 +220,6 @@ func (p *planner) findPromotion(group *Group, index int, standbys []NodeID) move
 		}
 	}
 	return best
-}
-
-// evictMember swaps out a lost or draining member, or removes a draining one if the cluster shrinks.
-func (p *planner) evictMember(group Group) bool {
-	for index, member := range group.Members {
-		state := p.base.GetNode(member.Node).State
-		isReplica := index < ReplicaCount
-		if state == NodeActive || !p.canChangeMember(&group, index) || isReplica && !p.canMoveReplica(&group, index) {
-			continue
-		}
-		isShrinking := state == NodeDraining && len(group.Members) > max(p.groupSize, ReplicaCount)
-		filter := moveFilter{allowsSwap: true}
-		if isShrinking {
-			filter.standbys = p.listPromotable(&group)
-		}
-		eviction := p.findMove(group.Members, index, filter)
-		if eviction.target == 0 && state == NodeDraining {
-			// The only host without a replica may have no other nodes than standbys.
-			eviction = p.findMove(group.Members, index, moveFilter{standbys: p.listPromotable(&group)})
-		}
-		if p.tryMove(group, eviction) || eviction.target == 0 && isShrinking && p.tryRemoval(group, index) {
-			return true
-		}
-	}
-	return false
-}
-
-// tryRemoval removes the member at index if it is a standby and all others vote:
-// afterwards every remaining member must catch up. In a group of five, the removed node stays a source until then.
-func (p *planner) tryRemoval(group Group, index int) bool {
-	if index < ReplicaCount || p.countVoters(&group, index) < len(group.Members)-1 {
-		return false
-	}
-	removed := group.Members[index].Node
-	p.memberLoad.addLoad(removed, -1)
-	group.Demotions = slices.DeleteFunc(slices.Clone(group.Demotions), func(demotion Demotion) bool { return demotion.Node == removed })
-	next := p.startChange(group, slices.Delete(slices.Clone(group.Members), index, index+1))
-	if group.ChangeGeneration == 0 && len(group.Members) == MaxMemberCount {
-		next.Replaced, next.HasRemovedSource = []Member{group.Members[index]}, true
-	}
-	p.editor.SetGroup(next)
-	return true
-}
-
-func (p *planner) addMember(group Group) bool {
-	index := len(group.Members)
-	return index < p.groupSize && p.canChangeMember(&group, index) &&
-		p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true}))
 }
 
 // separateHosts moves a copy off a host that has too many. If the other hosts have too few nodes for that, it removes a member.
@@ -346,27 +275,8 @@ func (p *planner) startMove(group Group, m move) {
 	}
 	group.Demotions = p.updateDemotions(&group, m, members)
 	if findMemberIndex(group.Members, m.target) < 0 {
-		group.dropRemovedSource()
-		group.Replaced = slices.DeleteFunc(slices.Concat(group.Replaced, group.Members), func(member Member) bool {
-			return findMemberIndex(members, member.Node) >= 0
-		})
 		group = p.startChange(group, members)
 	}
 	group.Members = members
 	p.editor.SetGroup(group)
-}
-
-// startChange returns group with a different set of members.
-func (p *planner) startChange(group Group, members []Member) Group {
-	group.dropRemovedSource()
-	group.SourceCount = CountCatchUpSources(max(len(group.Members), len(members)))
-	group.Members, group.ChangeGeneration = members, p.editor.startChange()
-	return group
-}
-
-// dropRemovedSource precedes a further change, which starts only once the members that remain have caught up since the removal.
-func (g *Group) dropRemovedSource() {
-	if g.HasRemovedSource {
-		g.Replaced, g.HasRemovedSource = nil, false
-	}
 }

@@ -149,10 +149,17 @@ func (m *model) findViolation(previous, next *Group) string {
 	isInvalidDemotion := func(demotion Demotion) bool {
 		return findMemberIndex(next.Members, demotion.Node) < ReplicaCount || findMemberIndex(next.Members[:ReplicaCount], demotion.Successor) < 0
 	}
+	// A group of four without a majority gets a new member in its changing slot, which then is one of the slots that a catch-up reads.
+	isRestoration := len(previous.Members) == MaxMemberCount-1 && countOthers(previous.Members, -1, isUp) < previous.CountMajority() && len(added) == 1
+	fillsVacancy := isRestoration && len(removed) == 0 && !hasNewMember && next.ListsAllReplaced
+	slotCount := countOthers(kept, -1, isUp)
+	if fillsVacancy {
+		slotCount++
+	}
 	switch {
 	case len(added) > 1 || len(removed) > 1 || len(demoted) > 1:
 		return "more than one member changed"
-	case next.ChangeGeneration != previous.ChangeGeneration && slices.ContainsFunc(kept, isLagging):
+	case next.ChangeGeneration != previous.ChangeGeneration && slices.ContainsFunc(kept, isLagging) && !fillsVacancy:
 		return "a change ended or began before the previous one had caught up"
 	case isMemberChange && next.ChangeGeneration != next.Generation, len(added) == 1 && added[0].Joined != next.Generation:
 		return "a member change lacks its generation"
@@ -160,9 +167,9 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "a catch-up would not intersect every quorum"
 	case next.ChangeGeneration != 0 && !isMemberChange && next.SourceCount != previous.SourceCount:
 		return "SourceCount changed during a member change"
-	case isMemberChange && countOthers(kept, -1, isUp) < int(next.SourceCount):
+	case isMemberChange && slotCount < int(next.SourceCount):
 		return "too few sources are up"
-	case len(added) == 1 && (!isUp(added[0]) || m.current.GetNode(added[0].Node).State != NodeActive):
+	case len(added) == 1 && (!isUp(added[0]) || m.current.GetNode(added[0].Node).State != NodeActive && !isRestoration):
 		return "the new member is not in service"
 	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node:
 		return "a replica that is up was dropped without a handover"

@@ -60,6 +60,8 @@ type moveFilter struct {
 	standbys []NodeID
 	// allowsSwap permits a target that is not a member.
 	allowsSwap bool
+	// furtherTargets are permitted although they are not in service. None is a member.
+	furtherTargets []NodeID
 }
 
 // findMove returns the best move of the role at index; its target is 0 if there is none.
@@ -81,6 +83,9 @@ func (b *balancer) findMove(members []Member, index int, filter moveFilter) move
 		for _, standby := range filter.standbys {
 			considerTarget(standby)
 		}
+	}
+	for _, target := range filter.furtherTargets {
+		considerTarget(target)
 	}
 	if filter.allowsSwap {
 		for _, target := range load.listCandidates() {
