@@ -37,7 +37,8 @@ func (t *topology) writeConfiguration(ctx context.Context, initFlags []string) e
 	if len(t.hosts) == 0 {
 		return errors.New("--hosts is empty, expected at least one host")
 	}
-	arguments := append([]string{"cluster", "init", "--dir", t.directory}, initFlags...)
+	// Each node gets as many groups as in the whole fleet, unless initFlags has another count.
+	arguments := append([]string{"cluster", "init", "--dir", t.directory, "--groups", fmt.Sprint(deployment.ComputeGroupCount(t.nodeCount))}, initFlags...)
 	for index := range t.nodeCount {
 		hostIndex := index % len(t.hosts)
 		// Each node emulates a host of the fleet, however few machines run them.

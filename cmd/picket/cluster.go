@@ -52,13 +52,13 @@ func (v *sizeValue) Set(text string) error {
 }
 
 // addSettingsFlags defines the flags that `cluster up` and `cluster init` share.
-func addSettingsFlags(flags *pflag.FlagSet, settings *deployment.Settings) {
+func addSettingsFlags(flags *pflag.FlagSet, settings *deployment.Settings, groupCountDefault string) {
 	initialMap, timeouts := &settings.InitialMap, &settings.Timeouts
 	initialMap.StripeSize = defaultStripeSize
 	flags.DurationVar((*time.Duration)(&initialMap.Lease), "lease", defaultLease, "time for which a silent owner keeps a database")
 	flags.Var((*sizeValue)(&initialMap.StripeSize), "stripe-size", "size of a stripe, a multiple of 4KiB")
 	flags.Uint8Var(&initialMap.ShardCount, "shards", defaultShardCount, "number of groups over which one database is striped")
-	flags.Uint32Var(&initialMap.GroupCount, "groups", 0, "number of placement groups; choose 32 per node of the largest planned size (default 32 per node)")
+	flags.Uint32Var(&initialMap.GroupCount, "groups", 0, "number of placement groups; choose 32 per node of the largest planned size (default "+groupCountDefault+")")
 	flags.DurationVar((*time.Duration)(&timeouts.DownTimeout), "down-timeout", servertiming.DefaultDownTimeout, "silence after which a node is down")
 	flags.DurationVar((*time.Duration)(&timeouts.PromoteTimeout), "promote-timeout", servertiming.DefaultPromoteTimeout,
 		"silence after which standbys copy a node's stripes")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
+
+// plannedNodeCount is the size to which a cluster with the default number of groups can grow, since that number never changes.
+const plannedNodeCount = 120
 
 func newClusterInitCommand(directory *string) *cobra.Command {
 	var settings deployment.Settings
@@ -20,6 +24,8 @@ func newClusterInitCommand(directory *string) *cobra.Command {
 
 A SERVER is %s, or @FILE with one server per line.
 Nodes with the same HOST, or on the same kernel, are one failure domain; host=NAME overrides that.
+With zone=NAME on every server, the cluster survives the loss of one of 3 or more zones.
+A node's share of the data follows weight=N, by default the size of its disk in GiB.
 The default port is %d for a node and %d for a monitor. Monitors also reach each other on
 PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.ServerSyntax,
 			deployment.DefaultNodePort, deployment.DefaultMonitorPort, deployment.PeerPortOffset, deployment.MetricsPortOffset),
@@ -27,7 +33,7 @@ PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.S
     --node 10.0.1.1,rack=a,data=/var/lib/picket/node --node 10.0.2.1,rack=b,data=/var/lib/picket/node \
     --node 10.0.3.1,rack=c,data=/var/lib/picket/node --monitor 10.0.1.1,data=/var/lib/picket/monitor \
     --monitor 10.0.2.1,data=/var/lib/picket/monitor --monitor 10.0.3.1,data=/var/lib/picket/monitor
-  picket cluster init --dir prod --node @nodes.txt --monitor @monitors.txt --groups 4096`,
+  picket cluster init --dir prod --node @nodes.txt --monitor @monitors.txt`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			nodes, err := deployment.ParseServers(nodeTexts, deployment.DefaultNodePort)
@@ -38,6 +44,7 @@ PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.S
 			if err != nil {
 				return err
 			}
+			settings.InitialMap.GroupCount = cmp.Or(settings.InitialMap.GroupCount, deployment.ComputeGroupCount(max(len(nodes), plannedNodeCount)))
 			if err := deployment.Directory(*directory).Create(settings, nodes, monitors); err != nil {
 				return err
 			}
@@ -51,7 +58,7 @@ Keep authority/ and certificates/admin.key secret.
 	}
 	command.Flags().StringArrayVar(&nodeTexts, "node", nil, "a storage node's `SERVER`; on 3 or more hosts")
 	command.Flags().StringArrayVar(&monitorTexts, "monitor", nil, "a monitor's `SERVER`; usually 3 or 5")
-	addSettingsFlags(command.Flags(), &settings)
+	addSettingsFlags(command.Flags(), &settings, fmt.Sprintf("32 per node, and at least %d", deployment.ComputeGroupCount(plannedNodeCount)))
 	return command
 }
 

@@ -31,13 +31,17 @@ Without --detach it stays in the foreground, and Ctrl-C stops the cluster.`,
 	flags.IntVar(&options.NodeCount, "nodes", 5, "number of storage nodes, 3 or more")
 	flags.IntVar(&options.MonitorCount, "monitors", 3, "number of monitors, odd")
 	flags.IntVar(&options.RackCount, "racks", 0, "number of racks to spread the nodes over")
+	flags.IntVar(&options.ZoneCount, "zones", 0, "number of zones, 3 or more; node and monitor I are in zone I modulo that number, such as zone-0")
 	flags.BoolVar(&options.IsDetached, "detach", false, "return once the cluster is ready, and leave it running")
 	flags.DurationVar(&options.ReadyTimeout, "timeout", time.Minute, "how long to wait for the cluster to be ready")
-	addSettingsFlags(flags, &options.Settings)
+	addSettingsFlags(flags, &options.Settings, "32 per node")
 	return command
 }
 
 func runClusterUp(command *cobra.Command, directory string, options localcluster.Options) error {
+	if options.ZoneCount < 0 {
+		return fmt.Errorf("--zones is %d, expected 3 or more", options.ZoneCount)
+	}
 	cluster, err := localcluster.New(directory)
 	if err != nil {
 		return err
@@ -50,7 +54,7 @@ func runClusterUp(command *cobra.Command, directory string, options localcluster
 		if err := checkFixedFlags(command.Flags(), &options, existing); err != nil {
 			return err
 		}
-		options.RackCount = existing.RackCount
+		options.RackCount, options.ZoneCount = existing.RackCount, existing.ZoneCount
 		if !command.Flags().Changed("nodes") {
 			options.NodeCount = existing.NodeCount
 		}
@@ -75,7 +79,7 @@ func checkFixedFlags(flags *pflag.FlagSet, requested, existing *localcluster.Opt
 	listValues := func(options *localcluster.Options) map[string]any {
 		initialMap, timeouts := options.Settings.InitialMap, options.Settings.Timeouts
 		return map[string]any{
-			"monitors": options.MonitorCount, "racks": options.RackCount, "lease": initialMap.Lease,
+			"monitors": options.MonitorCount, "racks": options.RackCount, "zones": options.ZoneCount, "lease": initialMap.Lease,
 			"stripe-size": initialMap.StripeSize, "shards": initialMap.ShardCount, "groups": initialMap.GroupCount,
 			"down-timeout": timeouts.DownTimeout, "promote-timeout": timeouts.PromoteTimeout, "lost-timeout": timeouts.LostTimeout,
 		}

@@ -31,6 +31,8 @@ func explainHealth(cluster *status.Cluster) string {
 		return fmt.Sprintf("%d of %d groups lack free space, a member or a copy; writes may fail", groups.Degraded, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Colocated:
 		return fmt.Sprintf("%d of %d groups could lose data with one host; every database is available", groups.Degraded, groups.Total)
+	case groups.Degraded > 0 && groups.Degraded == groups.SharedZone:
+		return fmt.Sprintf("%d of %d groups could lose data with one zone; every database is available", groups.Degraded, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Verifying && cluster.AreMonitorsHealthy():
 		return "restarted nodes are verifying their blocks; another node may restart, but no disk may be replaced"
 	case groups.Degraded > 0 && groups.Degraded == groups.Unsearched:
@@ -71,6 +73,7 @@ func formatSummary(cluster *status.Cluster) string {
 		nodeCounts = append(nodeCounts, labeledCount{string(state), countsByState[state]})
 	}
 	addLine("Nodes", "%s", formatCounts(nodeCounts...))
+	describeZones(cluster, addLine)
 	addLine("Monitors", "%s", formatMonitors(cluster.Monitors))
 	addLine("Versions", "%s", formatVersions(cluster))
 	groups := cluster.Groups
@@ -124,7 +127,8 @@ func formatSummary(cluster *status.Cluster) string {
 	if cluster.StaleShardCount > 0 {
 		addLine("Repair", "%d shard copies remain", cluster.StaleShardCount)
 	}
-	addLine("Capacity", "%s free of %s", humanize.IBytes(cluster.DiskAvailable), humanize.IBytes(cluster.DiskCapacity))
+	addLine("Capacity", "%s free of %s; %s usable for databases",
+		humanize.IBytes(cluster.DiskAvailable), humanize.IBytes(cluster.DiskCapacity), humanize.IBytes(cluster.UsableCapacity))
 	return text.String()
 }
 
@@ -184,7 +188,7 @@ func formatVersions(cluster *status.Cluster) string {
 }
 
 func formatNodes(cluster *status.Cluster) []string {
-	rows := []string{"NODE\tID\tADDRESS\tRACK\tSTATE\tGROUPS\tREPLICAS\tSTALE SHARDS\tFLUSH\tFREE\tVERSION"}
+	rows := []string{"NODE\tID\tADDRESS\tRACK\tSTATE\tGROUPS\tREPLICAS\tSTALE SHARDS\tFLUSH\tFREE\tVERSION\tZONE\tWEIGHT"}
 	for _, node := range cluster.Nodes {
 		measurements := "-\t-\t-"
 		if node.IsReachable {
@@ -194,8 +198,8 @@ func formatNodes(cluster *status.Cluster) []string {
 			}
 			measurements = fmt.Sprintf("%d\t%s\t%s", node.StaleShardCount, flushLatency, humanize.IBytes(node.DiskAvailable))
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s", node.ID.GetName(), node.ID, node.Address, cmp.Or(node.Rack, "-"),
-			node.State, node.MemberCount, node.ReplicaCount, measurements, cmp.Or(node.Version, "-")))
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%d", node.ID.GetName(), node.ID, node.Address, cmp.Or(node.Rack, "-"),
+			node.State, node.MemberCount, node.ReplicaCount, measurements, cmp.Or(node.Version, "-"), cmp.Or(node.Zone, "-"), node.Weight))
 	}
 	return rows
 }

@@ -184,6 +184,9 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 		return fmt.Errorf("%w: draining node ID %d would leave %d hosts with active nodes, and a cluster needs %d; add a node on another host first",
 			wire.StatusInvalid, row.ID, hostCount, placement.ReplicaCount)
 	}
+	if err := m.CheckZoneDrain(row.ID); err != nil {
+		return fmt.Errorf("%w: %w", wire.StatusInvalid, err)
+	}
 	row.State = placement.NodeDraining
 	editor.SetNode(row)
 	return nil

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -9,7 +10,7 @@ import (
 )
 
 // detector turns missing heartbeats into failures. It counts only the time
-// during which this monitor was listening and most nodes were alive.
+// during which this monitor was listening and most nodes were alive, one of them in the silent node's zone.
 type detector struct {
 	timeouts       Timeouts
 	heartbeatTimes map[placement.NodeID]time.Time
@@ -17,8 +18,10 @@ type detector struct {
 	listenTime time.Time
 	// outageTime is the latest time at which half of the nodes were silent.
 	outageTime time.Time
-	checkTime  time.Time
-	overdue    map[placement.NodeID]bool
+	// zoneOutageTimes has the latest time at which all active nodes of a zone were silent.
+	zoneOutageTimes map[string]time.Time
+	checkTime       time.Time
+	overdue         map[placement.NodeID]bool
 }
 
 // failures is the result of one check.
@@ -32,7 +35,9 @@ type failures struct {
 }
 
 func newDetector(timeouts Timeouts, now time.Time) *detector {
-	return &detector{timeouts: timeouts, heartbeatTimes: map[placement.NodeID]time.Time{}, listenTime: now, checkTime: now}
+	return &detector{
+		timeouts: timeouts, heartbeatTimes: map[placement.NodeID]time.Time{}, zoneOutageTimes: map[string]time.Time{}, listenTime: now, checkTime: now,
+	}
 }
 
 func (d *detector) recordHeartbeat(node placement.NodeID, now time.Time) {
@@ -75,6 +80,22 @@ func countMembers(m *placement.Map, isSelected []bool) (count int) {
 	return count
 }
 
+// recordZoneOutages finds the zones in which no active node answers. Such a zone usually returns
+// with its disks, and the others may lack the space for a third of all data.
+func (d *detector) recordZoneOutages(m *placement.Map, now time.Time) {
+	silentZones := placement.ListZones(m.Nodes)
+	for _, id := range m.ListNodesInState(placement.NodeActive) {
+		if d.measureSilence(id, now) < d.timeouts.Down {
+			silentZones = slices.DeleteFunc(silentZones, func(zone string) bool { return zone == m.GetNode(id).Zone })
+		}
+	}
+	if len(silentZones) > 0 && m.UsesZones() {
+		for _, zone := range silentZones {
+			d.zoneOutageTimes[zone] = now
+		}
+	}
+}
+
 func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
 	if now.Sub(d.checkTime) > max(d.timeouts.Down/2, 2*servertiming.TickInterval) {
 		d.listenTime = now
@@ -83,6 +104,7 @@ func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
 	if d.isOutage(m, now) {
 		d.outageTime = now
 	}
+	d.recordZoneOutages(m, now)
 	result := failures{overdue: map[placement.NodeID]bool{}}
 	for _, node := range m.Nodes {
 		silence := d.measureSilence(node.ID, now)
@@ -92,6 +114,9 @@ func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
 		row := node
 		row.IsUp = false
 		silence = min(silence, now.Sub(d.outageTime))
+		if node.State == placement.NodeActive {
+			silence = min(silence, now.Sub(d.zoneOutageTimes[node.Zone]))
+		}
 		if silence >= d.timeouts.Promote {
 			result.overdue[node.ID] = true
 		}

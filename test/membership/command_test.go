@@ -122,7 +122,7 @@ func TestInvalidCommandsReportTheirCause(t *testing.T) {
 		"down timeout is 1ms":               {"cluster", "up", "--dir", empty, "--down-timeout", "1ms"},
 		"holds no cluster":                  {"cluster", "down", "--dir", empty},
 		"two servers would use a:7400":      {"cluster", "init", "--dir", empty, "--node", "a", "--node", "a", "--monitor", "b"},
-		"expected rack=NAME":                {"cluster", "init", "--dir", empty, "--node", "a,zone=1"},
+		"expected rack=NAME":                {"cluster", "init", "--dir", empty, "--node", "a,region=1"},
 		"already holds":                     {"cluster", "init", "--dir", cluster.Directory},
 		"--lease is 3s, but the cluster":    {"cluster", "up", "--dir", cluster.Directory, "--lease", "3s"},
 		"client.json already exists":        {"cluster", "add-client", "--dir", cluster.Directory, "client"},

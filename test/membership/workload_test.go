@@ -156,9 +156,14 @@ func (w *workload) waitForCommits() {
 
 func (w *workload) visitDatabases(action func(database *volume.Volume, index int) error) {
 	w.t.Helper()
+	w.visitDatabasesFrom(0, action)
+}
+
+func (w *workload) visitDatabasesFrom(firstIndex int, action func(database *volume.Volume, index int) error) {
+	w.t.Helper()
 	require.NoError(w.t, w.runWithManager(func(manager *volume.Manager) error {
 		var visitors errgroup.Group
-		for index := range databaseCount {
+		for index := firstIndex; index < databaseCount; index++ {
 			visitors.Go(func() error {
 				return w.runWithVolume(manager, index, func(database *volume.Volume) error { return action(database, index) })
 			})

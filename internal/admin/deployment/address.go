@@ -22,7 +22,9 @@ const (
 type Server struct {
 	Host string
 	Port int
-	// Rack and HostLabel are used by nodes only.
+	Zone string
+	// Weight, Rack and HostLabel are used by nodes only.
+	Weight    uint32
 	Rack      string
 	HostLabel string
 	// DataDirectory defaults to the server's name, beside its configuration.

@@ -3,6 +3,7 @@ package deployment
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -46,7 +47,7 @@ func checkServers(nodes, monitors []Server) error {
 // checkNewNode is checkServers for node and the servers that have a configuration in d.
 func (d Directory) checkNewNode(node Server) error {
 	nodes, err := loadServers(d, transport.RoleNode, func(node *config.Node) (string, Server) {
-		return node.Address, Server{Rack: node.Rack, DataDirectory: node.DataDirectory}
+		return node.Address, Server{Zone: node.Zone, Rack: node.Rack, DataDirectory: node.DataDirectory}
 	})
 	if err != nil {
 		return err
@@ -56,6 +57,9 @@ func (d Directory) checkNewNode(node Server) error {
 	})
 	if err != nil {
 		return err
+	}
+	if node.Zone == "" && slices.ContainsFunc(nodes, func(other Server) bool { return other.Zone != "" }) {
+		return fmt.Errorf("%s has no zone, expected zone=NAME as on the other nodes", node.GetAddress(0))
 	}
 	if err := checkServers(append(nodes, node), monitors); err != nil {
 		return fmt.Errorf("%w. If it replaces a drained node, first delete that one's configuration from %s", err, d)

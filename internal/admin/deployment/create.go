@@ -26,6 +26,11 @@ type Settings struct {
 	Timeouts   config.FailureTimeouts
 }
 
+// ComputeGroupCount returns the number of groups that balances up to nodeCount nodes.
+func ComputeGroupCount(nodeCount int) uint32 {
+	return uint32(min(groupsPerNode*nodeCount, placement.MaxGroupCount))
+}
+
 // Create writes the files of a new cluster. client.json comes last, and marks the directory as complete.
 func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 	if d.HasConfig(ClientName) || d.HasConfig(AdminName) {
@@ -37,19 +42,25 @@ func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 	if err := checkServers(nodes, monitors); err != nil {
 		return err
 	}
+	if err := checkZones(nodes, monitors); err != nil {
+		return err
+	}
 	var client config.Client
 	var peers []config.MonitorPeer
 	for index, monitor := range monitors {
 		client.Monitors = append(client.Monitors, monitor.GetAddress(0))
 		peers = append(peers, config.MonitorPeer{
 			Name: GetServerName(transport.RoleMonitor, index), Address: monitor.GetAddress(0), PeerAddress: monitor.GetAddress(PeerPortOffset),
+			Zone: monitor.Zone,
 		})
 	}
 	var files []configFile
 	initialMap := settings.InitialMap
-	initialMap.GroupCount = cmp.Or(initialMap.GroupCount, uint32(min(groupsPerNode*len(nodes), placement.MaxGroupCount)))
+	initialMap.GroupCount = cmp.Or(initialMap.GroupCount, ComputeGroupCount(len(nodes)))
 	for index, node := range nodes {
-		initialMap.Nodes = append(initialMap.Nodes, config.InitialNode{Address: node.GetAddress(0), Rack: node.Rack, HostLabel: node.HostLabel})
+		initialMap.Nodes = append(initialMap.Nodes, config.InitialNode{
+			Address: node.GetAddress(0), Zone: node.Zone, Rack: node.Rack, HostLabel: node.HostLabel, Weight: node.Weight,
+		})
 		files = append(files, describeNode(index, node, client.Monitors))
 	}
 	if err := checkInitialMap(&initialMap); err != nil {
@@ -97,6 +108,7 @@ func describeNode(index int, node Server, monitors []string) configFile {
 	return configFile{name, transport.Peer{Role: transport.RoleNode, Node: id}, &config.Node{
 		Credentials: getCredentials(name), ID: id, Address: node.GetAddress(0), ListenAddress: node.getListenAddress(0), Rack: node.Rack,
 		HostLabel: node.HostLabel, DataDirectory: cmp.Or(node.DataDirectory, name), Monitors: monitors, MetricsAddress: node.getMetricsAddress(),
+		Zone: node.Zone, Weight: node.Weight,
 	}}
 }
 

@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -12,7 +13,7 @@ import (
 )
 
 // ServerSyntax is what ParseServer accepts.
-const ServerSyntax = "HOST[:PORT][,rack=NAME][,host=NAME][,data=DIRECTORY]"
+const ServerSyntax = "HOST[:PORT][,zone=NAME][,rack=NAME][,host=NAME][,weight=N][,data=DIRECTORY]"
 
 const maxPort = 1<<16 - 1 - MetricsPortOffset
 
@@ -111,6 +112,14 @@ func validateLabel(key, value string) error {
 
 func (s *Server) setOption(key, value string) error {
 	switch {
+	case key == "zone" && s.Zone == "":
+		s.Zone = value
+		return validateLabel(key, value)
+	case key == "weight" && s.Weight == 0:
+		weight, err := strconv.ParseUint(value, 10, 32)
+		if s.Weight = uint32(weight); err != nil || weight == 0 {
+			return fmt.Errorf("weight is %q, expected an integer from 1 to %d, such as the disk's size in GiB", value, uint32(math.MaxUint32))
+		}
 	case key == "rack" && s.Rack == "":
 		s.Rack = value
 		return validateLabel(key, value)
@@ -122,7 +131,7 @@ func (s *Server) setOption(key, value string) error {
 			return fmt.Errorf("data is %q, expected a path without control characters or a leading ~", value)
 		}
 	default:
-		return fmt.Errorf("option is %q, expected rack=NAME, host=NAME or data=DIRECTORY, each at most once", key)
+		return fmt.Errorf("option is %q, expected rack=NAME, host=NAME, zone=NAME, weight=N or data=DIRECTORY, each at most once", key)
 	}
 	return nil
 }

@@ -30,12 +30,14 @@ const (
 // ErrNotReady reports that the servers run, but did not become ready in time.
 var ErrNotReady = errors.New("the cluster is running but not ready")
 
-// Options describes a cluster. For an existing one only a larger NodeCount and RackCount have an effect.
+// Options describes a cluster. For an existing one only a larger NodeCount, RackCount and ZoneCount have an effect.
 type Options struct {
 	NodeCount    int
 	MonitorCount int
 	// RackCount is the number of racks over which the nodes are spread, or 0.
 	RackCount int
+	// ZoneCount is the number of zones over which the nodes and the monitors are spread, or 0.
+	ZoneCount int
 	Settings  deployment.Settings
 	// IsDetached lets the servers outlive this process and its terminal.
 	IsDetached bool

@@ -16,10 +16,13 @@ const firstPort = 17400
 // createServer returns the location of the server with index. Every server has
 // its own random address in 127.0.0.0/8, so that nothing, not even another local
 // cluster, takes its ports while it is down.
-func createServer(index, rackCount int) (deployment.Server, error) {
+func createServer(index, rackCount, zoneCount int) (deployment.Server, error) {
 	server := deployment.Server{Host: net.IPv4(127, byte(1+rand.N(254)), byte(rand.N(256)), byte(1+rand.N(254))).String()}
 	if rackCount > 0 {
 		server.Rack = fmt.Sprintf("rack-%d", index%rackCount)
+	}
+	if zoneCount > 0 {
+		server.Zone = fmt.Sprintf("zone-%d", index%zoneCount)
 	}
 	var err error
 	for server.Port = firstPort; server.Port < firstPort+deployment.PeerPortOffset; server.Port++ {
@@ -43,9 +46,9 @@ func probePorts(server deployment.Server) error {
 	return nil
 }
 
-func createServers(count, rackCount int) (servers []deployment.Server, err error) {
+func createServers(count, rackCount, zoneCount int) (servers []deployment.Server, err error) {
 	for index := range count {
-		server, err := createServer(index, rackCount)
+		server, err := createServer(index, rackCount, zoneCount)
 		if err != nil {
 			return nil, err
 		}
@@ -59,11 +62,11 @@ func (c *Cluster) writeConfiguration(options Options) error {
 	if c.directory.HasConfig(deployment.AdminName) {
 		return c.addNodes(options)
 	}
-	nodes, err := createServers(options.NodeCount, options.RackCount)
+	nodes, err := createServers(options.NodeCount, options.RackCount, options.ZoneCount)
 	if err != nil {
 		return err
 	}
-	monitors, err := createServers(options.MonitorCount, 0)
+	monitors, err := createServers(options.MonitorCount, 0, options.ZoneCount)
 	if err != nil {
 		return err
 	}
@@ -74,7 +77,7 @@ func (c *Cluster) addNodes(options Options) error {
 	index, err := c.directory.FindUnusedNodeIndex()
 	for ; err == nil && index < options.NodeCount; index++ {
 		var node deployment.Server
-		if node, err = createServer(index, options.RackCount); err == nil {
+		if node, err = createServer(index, options.RackCount, options.ZoneCount); err == nil {
 			_, err = c.directory.AddNode(node)
 		}
 	}
@@ -90,14 +93,14 @@ func (c *Cluster) LoadSettings() (*Options, error) {
 	if err != nil {
 		return nil, err
 	}
-	racks := map[string]bool{}
+	racks, zones := map[string]bool{}, map[string]bool{}
 	for _, node := range monitor.InitialMap.Nodes {
-		if node.Rack != "" {
-			racks[node.Rack] = true
-		}
+		racks[node.Rack], zones[node.Zone] = true, true
 	}
+	delete(racks, "")
+	delete(zones, "")
 	return &Options{
-		NodeCount: len(monitor.InitialMap.Nodes), MonitorCount: len(monitor.Monitors), RackCount: len(racks),
+		NodeCount: len(monitor.InitialMap.Nodes), MonitorCount: len(monitor.Monitors), RackCount: len(racks), ZoneCount: len(zones),
 		Settings: deployment.Settings{InitialMap: monitor.InitialMap, Timeouts: monitor.FailureTimeouts},
 	}, nil
 }

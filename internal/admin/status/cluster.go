@@ -68,9 +68,14 @@ type Cluster struct {
 	Nodes         []Node    `json:"nodes"`
 	// HostCount counts the hosts that have an active node.
 	HostCount int `json:"host_count"`
+	// Zones lists the zones that have nodes. UsesZones says that placement follows them.
+	Zones     []Zone `json:"zones"`
+	UsesZones bool   `json:"uses_zones"`
+	// UsableCapacity is the total size in bytes of the databases at which the first disk is full, with the present placement.
+	UsableCapacity uint64 `json:"usable_capacity"`
 	// Map is the map that the status describes.
-	Map   *placement.Map `json:"-"`
-	hosts placement.HostTable
+	Map          *placement.Map `json:"-"`
+	hosts, zones placement.HostTable
 	// lacksIntactReplica says that some group has wire.Finding.LacksIntactReplica.
 	lacksIntactReplica bool
 }
@@ -90,6 +95,8 @@ type GroupSummary struct {
 	TwoCopy int `json:"two_copy"`
 	// Colocated counts the groups that have too many copies on one host.
 	Colocated int `json:"colocated"`
+	// SharedZone counts the groups that have too many copies in one zone.
+	SharedZone int `json:"shared_zone"`
 	// Unverified counts the groups whose copies no audit could count.
 	Unverified int `json:"unverified"`
 	// Verifying counts the groups that are degraded only because a holder has Node.UnverifiedSize.
@@ -115,7 +122,8 @@ type Monitor struct {
 	MapVersion uint64 `json:"map_version,omitempty"`
 	// IsMapObsolete says that the nodes hold a newer map than the leader.
 	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
-	// Version is the release of a reachable monitor.
+	// Zone and Version, which is its release, are known for a reachable monitor.
+	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`
 }
 
@@ -123,6 +131,8 @@ type Monitor struct {
 type Node struct {
 	ID           placement.NodeID `json:"id"`
 	Address      string           `json:"address"`
+	Zone         string           `json:"zone"`
+	Weight       uint32           `json:"weight"`
 	Rack         string           `json:"rack"`
 	Host         string           `json:"host"`
 	State        NodeState        `json:"state"`

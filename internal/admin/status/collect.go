@@ -161,7 +161,7 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 	return Monitor{
 		Address: endpoint.Address, IsReachable: true,
 		IsLeader: report.IsLeader, HasMap: report.HasMap, IsDamaged: report.IsDamaged, LacksQuorum: report.LacksQuorum,
-		MapVersion: report.MapVersion, Version: report.Version,
+		MapVersion: report.MapVersion, Version: report.Version, Zone: report.Zone,
 	}
 }
 

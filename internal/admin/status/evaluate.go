@@ -23,12 +23,14 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
 		cluster.Nodes[index].Host = cluster.hosts.GetHostName(m, row.ID)
 	}
+	cluster.addZones()
 	cluster.addAudit(audit)
 	cluster.addObservations(reports)
 	cluster.addUnsearchedGroups()
 	for _, group := range m.Groups {
 		cluster.addGroup(group, reports, audit)
 	}
+	cluster.UsableCapacity = cluster.computeUsableCapacity()
 	slowLatency := computeSlowLatency(cluster.Nodes)
 	isDraining := false
 	for index := range cluster.Nodes {
@@ -127,6 +129,10 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	isColocated := c.hosts.IsColocated(group)
 	if isColocated {
 		c.Groups.Colocated++
+	}
+	if c.UsesZones && c.zones.IsColocated(group) {
+		isColocated = true
+		c.Groups.SharedZone++
 	}
 	switch {
 	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:

@@ -18,7 +18,11 @@ type Report struct {
 
 // IsDiskFull reports whether the node has too little free space to receive groups, or for its shards to grow.
 func (r Report) IsDiskFull() bool {
-	return r.DiskAvailable < max(r.DiskCapacity/minFreeSpaceDivisor, disk.GetReservedSpace(r.DiskCapacity))
+	return r.DiskAvailable < getMinFreeSpace(r.DiskCapacity)
+}
+
+func getMinFreeSpace(capacity uint64) uint64 {
+	return max(capacity/minFreeSpaceDivisor, disk.GetReservedSpace(capacity))
 }
 
 // Reports holds the latest report of each node that answers.

@@ -18,8 +18,10 @@ type nodeEstimate struct {
 	// used has the samples up to updateTime.
 	used          latency.Distribution
 	medianLatency time.Duration
-	updateTime    time.Time
-	isSlow        bool
+	// serviceTime is medianLatency without the baseline of the node's zone.
+	serviceTime time.Duration
+	updateTime  time.Time
+	isSlow      bool
 }
 
 // updateEstimatesLocked compares only estimates of the same interval, so a stall of the client itself makes no node slow.
@@ -35,12 +37,13 @@ func (t *Tracker) updateEstimatesLocked(view *cluster.View) {
 		}
 		if recent.CountSamples() >= minSampleCount {
 			estimate := &nodeEstimate{used: all, medianLatency: recent.EstimateQuantile(0.5), updateTime: time.Now()}
-			t.nodes[node], updated, latencies = estimate, append(updated, estimate), append(latencies, estimate.medianLatency)
+			estimate.serviceTime = estimate.medianLatency - view.GetZoneBaseline(node)
+			t.nodes[node], updated, latencies = estimate, append(updated, estimate), append(latencies, estimate.serviceTime)
 		}
 	}
 	threshold := latency.ComputeSlowThreshold(latencies)
 	for _, estimate := range updated {
-		estimate.isSlow = estimate.medianLatency >= threshold
+		estimate.isSlow = estimate.serviceTime >= threshold
 	}
 }
 

@@ -35,6 +35,8 @@ type Options struct {
 	ChooseLogGroup func(name string, current placement.GroupIndex) placement.GroupIndex
 	// BusyRecordCount is the number of records in flight to one group from which the next ones share a frame. 0 selects the default.
 	BusyRecordCount int
+	// Zone is the zone of this machine, or empty.
+	Zone string
 	// Host and ProcessID describe this process to operators.
 	Host      string
 	ProcessID int
@@ -65,6 +67,7 @@ type Client struct {
 
 	mutex  sync.Mutex
 	random *rand.Rand
+	zones  map[string]*zone
 	// The backoffs are separate, so that requests to random nodes never delay one that is certain to succeed.
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 	// unansweredRequestTime is zero if a server has returned a map since the last request to a node.
@@ -75,7 +78,7 @@ type Client struct {
 // NewClient returns a client that uses the network and the clock of options. It contacts no server yet.
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), seedLock: semaphore.NewWeighted(1)}
+	c := &Client{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), seedLock: semaphore.NewWeighted(1), zones: map[string]*zone{}}
 	c.StripeTransfers.listAnswering, c.CommitTransfers.listAnswering = c.listAnsweringNodes, c.listAnsweringNodes
 	c.RecoveryTransfers.listAnswering = c.listAnsweringNodes
 	if c.GenerateToken == nil {

@@ -23,6 +23,8 @@ const (
 	// The estimate of the median moves by 1/medianStepDivisor with each read, between minMedianReadLatency and timing.MaxMedianReadLatency.
 	medianStepDivisor    = 16
 	minMedianReadLatency = timing.ReadHedgeDelay / hedgeLatencyFactor
+	// A node in the client's zone is avoided only after maxMissedLocalReadCount consecutive misses, since all others are further away.
+	maxMissedLocalReadCount = 8
 )
 
 // ErrNoCopy reports that every node of a HedgedRead has answered, and that each copy is corrupt or missing.
@@ -63,7 +65,15 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		p := view.GetPeer(node)
 		return max(time.Duration(p.readAvoidanceEnd.Load())-now, 0) + p.Appends.GetPenalty()/timing.PollInterval*timing.PollInterval
 	}
-	slices.SortStableFunc(read.Nodes, func(left, right placement.NodeID) int { return cmp.Compare(getRank(left), getRank(right)) })
+	getDistance := func(node placement.NodeID) int {
+		if view.IsLocal(node) && view.GetNode(node).IsUp {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(read.Nodes, func(left, right placement.NodeID) int {
+		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(getDistance(left), getDistance(right)))
+	})
 	collector := fanout.NewCollector(len(read.Nodes))
 	collector.Check = read.Check
 	// The caller is usually locked to its thread, for which a signal is cheaper than the collector's channel.
@@ -83,10 +93,10 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
-		if index == 0 {
-			transport.AwaitReplies(view.endpoints[node-1:node], read.TrafficClass, signal, read.HedgeDelay)
+		if delay := read.HedgeDelay + view.GetZoneBaseline(node); index == 0 {
+			transport.AwaitReplies(view.endpoints[node-1:node], read.TrafficClass, signal, delay)
 		} else {
-			signal.Wait(read.HedgeDelay)
+			signal.Wait(delay)
 		}
 		if collector.ReceiveReadyResponses(); isDecided() || ctx.Err() != nil {
 			break
@@ -101,9 +111,7 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		if read.TrafficClass == transport.ClassRead {
 			c.readLatency.addSample(time.Since(startTime))
 		}
-		for _, node := range read.Nodes[:slices.Index(read.Nodes, collector.Successes[0].Node)] {
-			view.GetPeer(node).readAvoidanceEnd.Store(int64(c.Clock() + timing.ReadAvoidanceDuration))
-		}
+		c.recordMissedReads(view, read.Nodes, collector.Successes[0].Node)
 		return nil
 	}
 	isFinal := func(failure fanout.Response) bool {
@@ -120,4 +128,16 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		return permanentError{err}
 	}
 	return err
+}
+
+// recordMissedReads makes the next reads avoid the nodes that were asked before responder.
+func (c *Client) recordMissedReads(view *View, nodes []placement.NodeID, responder placement.NodeID) {
+	for _, node := range nodes[:slices.Index(nodes, responder)] {
+		if p := view.GetPeer(node); !view.IsLocal(node) || p.missedReadCount.Add(1) >= maxMissedLocalReadCount {
+			p.readAvoidanceEnd.Store(int64(c.Clock() + timing.ReadAvoidanceDuration))
+		}
+	}
+	if count := &view.GetPeer(responder).missedReadCount; count.Load() != 0 {
+		count.Store(0)
+	}
 }

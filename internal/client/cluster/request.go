@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"time"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -13,9 +15,11 @@ const MaxCommitClassPayloadSize = 64 << 10
 
 // SendRequest sends request to node, and observes the outcome before completion does.
 func (c *Client) SendRequest(view *View, node placement.NodeID, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	startTime := time.Now()
 	c.Network.Send(view.endpoints[node-1], class, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		if c.ObserveReply(node, reply, err); err == nil {
 			c.ObserveClock(node, reply)
+			view.ObserveRoundTrip(node, time.Since(startTime))
 		}
 		completion.Complete(reply, err)
 	}))

@@ -16,8 +16,9 @@ type View struct {
 	*placement.Map
 	// Tracker has the client's history position, which can be later than that of Map. Views share it until the client changes to a conflicting history.
 	Tracker *placement.HistoryTracker
-	// peers and endpoints are indexed like Map.Nodes. Views share their peers.
+	// peers, zones and endpoints are indexed like Map.Nodes. Views share their peers and zones.
 	peers     []*Peer
+	zones     []*zone
 	endpoints []transport.Endpoint
 	// GetHosts computes the hosts of Map on first use.
 	GetHosts func() placement.HostTable
@@ -94,7 +95,7 @@ func (c *Client) installMap(reply *wire.Reply) error {
 
 // publishViewLocked supersedes previous with a view of clusterMap.
 func (c *Client) publishViewLocked(previous *View, clusterMap *placement.Map) {
-	view := &View{Map: clusterMap, peers: previous.peers, superseded: make(chan struct{})}
+	view := &View{Map: clusterMap, peers: previous.peers, zones: c.listZonesLocked(clusterMap), superseded: make(chan struct{})}
 	if view.Tracker = previous.Tracker; view.Tracker == nil {
 		view.Tracker = placement.NewHistoryTracker(clusterMap.History)
 	}

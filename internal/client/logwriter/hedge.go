@@ -27,6 +27,11 @@ func getHedgeDelay(acknowledgementLatency time.Duration) time.Duration {
 	return 2*acknowledgementLatency + timing.HedgeMargin
 }
 
+// computeExpectedLatencyLocked returns how long c takes if its node is as fast as those that have acknowledged, which may be in a nearer zone.
+func (r *round) computeExpectedLatencyLocked(c *memberCopy) time.Duration {
+	return max(r.latestLatency, r.serviceTime+r.view.GetZoneBaseline(c.member.Node))
+}
+
 // chooseAdditionsLocked replaces failed and late copies.
 func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 	missingCount := placement.ReplicaCount - r.acknowledgementCount
@@ -63,7 +68,7 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 
 // startHedgeLocked reports whether the pending copy c is so late that another member replaces it.
 func (r *round) startHedgeLocked(c *memberCopy, elapsed time.Duration) bool {
-	delay := getHedgeDelay(r.latestLatency) + min(r.getJitter().GetMargin(), r.getMaxJitterMargin())
+	delay := getHedgeDelay(r.computeExpectedLatencyLocked(c)) + min(r.getJitter().GetMargin(), r.getMaxJitterMargin())
 	credit := &r.stream.shared.hedgeCredit
 	hasCredit := credit.Load() >= hedgeCost
 	if !hasCredit {
@@ -90,13 +95,13 @@ func (r *round) recordLatencyLocked(c *memberCopy, latency time.Duration) {
 		r.getJitter().CountPrematureHedge(r.getMaxJitterMargin())
 	}
 	if r.class == transport.ClassCommit {
-		c.peer.Appends.RecordAcknowledgement(latency, r.isTimelyLocked(latency))
+		c.peer.Appends.RecordAcknowledgement(latency, r.isTimelyLocked(c, latency))
 	}
 }
 
 // isTimelyLocked is stricter than the hedge delay, because only several equal results in a row have an effect.
-func (r *round) isTimelyLocked(latency time.Duration) bool {
-	return r.acknowledgementCount == 0 || latency < r.latestLatency*3/2+timing.HedgeMargin
+func (r *round) isTimelyLocked(c *memberCopy, latency time.Duration) bool {
+	return r.acknowledgementCount == 0 || latency < r.computeExpectedLatencyLocked(c)*3/2+timing.HedgeMargin
 }
 
 func (r *round) getJitter() *cluster.JitterMargin { return &r.stream.client.JitterMargins[r.class] }

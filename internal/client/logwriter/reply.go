@@ -63,6 +63,7 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 		r.progress[refusal.Index].refusalCount++
 	}
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
+	r.serviceTime = max(r.serviceTime, latency-r.view.GetZoneBaseline(c.member.Node))
 	if r.acknowledgementCount++; r.hasQuorumLocked(elapsed) {
 		r.isNotified = true
 		r.signal.Notify()
@@ -75,6 +76,7 @@ func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 		if c.round.class == transport.ClassCommit {
 			c.peer.AppendLatencies.AddSample(latency)
 		}
+		c.round.view.ObserveRoundTrip(c.member.Node, latency)
 		c.round.recordLatencyLocked(c, latency)
 		if latency < timing.TwoCopyTimeout {
 			cluster.SetFlag(&c.peer.MissesAppends, false)
@@ -87,6 +89,6 @@ func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 	}
 	if c.isProbe {
 		c.isProbe = false
-		c.peer.Appends.FinishProbe(latency, err == nil && c.round.isTimelyLocked(latency))
+		c.peer.Appends.FinishProbe(latency, err == nil && c.round.isTimelyLocked(c, latency))
 	}
 }

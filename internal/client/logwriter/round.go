@@ -66,7 +66,9 @@ type round struct {
 	copyStorage          [placement.MaxMemberCount]memberCopy
 	acknowledgementCount int
 	// latestLatency is that of the latest acknowledgement that counted toward the quorum.
-	latestLatency          time.Duration
+	latestLatency time.Duration
+	// serviceTime is the highest latency of those acknowledgements, each without the baseline of its zone.
+	serviceTime            time.Duration
 	isNotified, isFinished bool
 }
 

@@ -119,7 +119,7 @@ func ConnectForCallers(configuration *config.Client, configPath string, logger *
 	}
 	options := Options{
 		Network: network, Clock: clock.ReadBootTime, Seeds: listSeeds(configuration), Seed: readKernelRandom(), GenerateToken: readKernelRandom,
-		Host: host, ProcessID: os.Getpid(), Logger: logger,
+		Zone: configuration.Zone, Host: host, ProcessID: os.Getpid(), Logger: logger,
 	}
 	if configPath != "" {
 		options.ReloadSeeds = func() ([]transport.Endpoint, error) {

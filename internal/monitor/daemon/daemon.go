@@ -179,12 +179,14 @@ func (*daemon) FinishBatch(transport.TrafficClass) {}
 
 func (d *daemon) createReport(running *member) (*wire.MonitorReport, error) {
 	if running == nil {
-		return &wire.MonitorReport{HasMap: !d.isBlank.Load(), LacksQuorum: true, Version: release.GetVersion(), FormationToken: d.formationToken.Load()}, nil
+		return &wire.MonitorReport{
+			HasMap: !d.isBlank.Load(), LacksQuorum: true, Version: release.GetVersion(), FormationToken: d.formationToken.Load(), Zone: d.settings.GetSelf().Zone,
+		}, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), servertiming.StoreTimeout)
 	defer cancel()
 	report := running.monitor.GetReport()
-	report.Version, report.FormationToken = release.GetVersion(), d.formationToken.Load()
+	report.Version, report.FormationToken, report.Zone = release.GetVersion(), d.formationToken.Load(), d.settings.GetSelf().Zone
 	report.StoreID, report.IsDamaged, report.LacksQuorum = running.store.GetID(), running.store.IsDamaged(), !running.store.HasLeader()
 	report.HeardNodes, report.MaxClusterVersion = d.heartbeats.listHeardNodes(time.Now()), placement.LatestClusterVersion
 	var err error

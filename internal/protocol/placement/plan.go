@@ -50,14 +50,14 @@ type planner struct {
 
 // Plan takes each group at most one step towards its goal: three replicas
 // that are up, no lost or draining member, as many members as the cluster
-// allows, different hosts and racks, and even load. It skips the groups that editor
+// allows, different hosts, zones and racks, and load by weight. It skips the groups that editor
 // has already changed. The result depends only on the map and on observer.
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
 	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby)
 	p.applyFirstStep(p.evictMember, p.addMember)
-	p.applyFirstStep(p.separateHosts)
+	p.applyFirstStep(p.separateDomains)
 	// The imbalance that a demotion causes ends with the return of its node.
 	if !slices.ContainsFunc(editor.current.Groups, func(group *Group) bool { return len(group.Demotions) > 0 }) {
 		p.applyFirstStep(p.rebalanceGroup)
@@ -82,8 +82,9 @@ func newPlanner(editor *Editor, observer Observer) *planner {
 		isTarget: make([]bool, len(base.Nodes)+1), incomingCounts: make([]int, len(base.Nodes)+1),
 	}
 	var targets []NodeID
+	usesZones := base.UsesZones()
 	for _, node := range base.Nodes {
-		if node.State == NodeActive && node.IsUp && observer.HasFreeSpace(node.ID) {
+		if node.State == NodeActive && node.IsUp && observer.HasFreeSpace(node.ID) && (node.Zone != "" || !usesZones) {
 			targets, p.isTarget[node.ID] = append(targets, node.ID), true
 		}
 	}
@@ -198,7 +199,7 @@ func (p *planner) promoteStandby(group Group) bool {
 			p.startMove(group, promotion)
 			return true
 		}
-		// If every standby shares a host with another replica, only a new member can take the copy.
+		// If every standby shares a host or a zone with another replica, only a new member can take the copy.
 		if len(standbys) > 0 && p.canChangeMember(&group, index) && p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true})) {
 			return true
 		}
@@ -222,13 +223,13 @@ func (p *planner) findPromotion(group *Group, index int, standbys []NodeID) move
 	return best
 }
 
-// separateHosts moves a copy off a host that has too many. If the other hosts have too few nodes for that, it removes a member.
-func (p *planner) separateHosts(group Group) bool {
-	if !p.hosts.hasViolation(group.Members) {
+// separateDomains moves a copy off a host or a zone that has too many. If the others have too few nodes for that, it removes a member.
+func (p *planner) separateDomains(group Group) bool {
+	if !p.hasViolation(group.Members) {
 		return false
 	}
 	for index, member := range group.Members {
-		isExcess := len(group.Members) > max(p.groupSize, ReplicaCount+1) && p.hosts.countColocated(group.Members, member.Node) > maxHostMemberCount
+		isExcess := len(group.Members) > max(p.groupSize, ReplicaCount+1) && p.isExcessMember(group.Members, member.Node)
 		if isExcess && p.canChangeMember(&group, index) && p.tryRemoval(group, index) {
 			return true
 		}
@@ -236,7 +237,7 @@ func (p *planner) separateHosts(group Group) bool {
 	return p.rebalanceGroup(group)
 }
 
-// rebalanceGroup improves the hosts, the racks or the load of a group whose replicas are complete.
+// rebalanceGroup improves the failure domains or the load of a group whose replicas are complete.
 func (p *planner) rebalanceGroup(group Group) bool {
 	if group.ChangeGeneration != 0 || group.Leaving != 0 {
 		return false

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"time"
 )
@@ -12,8 +13,8 @@ const (
 	MaxNodeID = 1 << 14
 )
 
-// CreateMap returns the first map of a cluster. It reads the Address, Rack
-// and HostLabel of nodes, and numbers them from 1.
+// CreateMap returns the first map of a cluster. It reads the Address, Zone, Rack,
+// HostLabel and Weight of nodes, and numbers them from 1.
 func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, error) {
 	switch {
 	case len(nodes) < ReplicaCount || len(nodes) > MaxNodeID:
@@ -24,33 +25,41 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 		return nil, fmt.Errorf("stripe size (%d blocks), shard count (%d) and lease (%v) must be positive",
 			layout.StripeBlockCount, layout.ShardCount, leaseDuration)
 	}
-	m := &Map{Version: InitialVersion, Layout: layout, LeaseDuration: leaseDuration, Groups: make([]*Group, layout.GroupCount)}
+	m := &Map{Version: InitialVersion, Layout: layout, LeaseDuration: leaseDuration}
 	m.Settings.ClusterVersion, m.History.Tick = LatestClusterVersion, InitialVersion
 	targets := make([]NodeID, len(nodes))
 	for index, node := range nodes {
 		targets[index] = NodeID(index + 1)
-		m.Nodes = append(m.Nodes, Node{ID: targets[index], Version: InitialVersion, Address: node.Address, Rack: node.Rack, HostLabel: node.HostLabel})
+		m.Nodes = append(m.Nodes, Node{
+			ID: targets[index], Version: InitialVersion, Address: node.Address, Zone: node.Zone, Rack: node.Rack, HostLabel: node.HostLabel, Weight: node.Weight,
+		})
 	}
 	memberCount := newTopology(m).computeGroupSize()
+	m.Groups = make([]*Group, layout.GroupCount)
 	for index := range m.Groups {
 		m.Groups[index] = &Group{Index: GroupIndex(index), Generation: InitialVersion, SourceCount: CountCatchUpSources(memberCount)}
 	}
 	// The standbys are placed last, so that they even out what hosts and racks force on the replicas.
 	balancer := newBalancer(m, targets)
-	balancer.fillGroups(m.Groups, ReplicaCount)
-	balancer.fillGroups(m.Groups, memberCount)
+	if !balancer.fillGroups(m.Groups, ReplicaCount) || !balancer.fillGroups(m.Groups, memberCount) {
+		return nil, errors.New("no placement separates both the hosts and the zones, expected all nodes of a host in one zone")
+	}
 	newBalancer(m, targets).optimizeGroups(m.Groups)
 	return m, nil
 }
 
-func (b *balancer) fillGroups(groups []*Group, memberCount int) {
+func (b *balancer) fillGroups(groups []*Group, memberCount int) (isComplete bool) {
 	for index := range groups {
 		group := groups[index]
 		for len(group.Members) < memberCount {
 			addition := b.findMove(group.Members, len(group.Members), moveFilter{allowsSwap: true})
+			if addition.target == 0 {
+				return false
+			}
 			group.Members = b.applyMove(group.Members, addition, InitialVersion)
 		}
 	}
+	return true
 }
 
 // optimizeGroups makes every move that Plan would make, so that a new cluster starts at rest.

@@ -188,7 +188,7 @@ func (m *model) findViolation(previous, next *Group) string {
 // checkConverged checks the goals of a cluster in which no active node is down.
 func (m *model) checkConverged() {
 	m.t.Helper()
-	racks, activeCount := newRackTable(m.current.Nodes), 0
+	racks, activeCount := newRackTable(m.current), 0
 	activeRacks, hostSizes, capacity := map[int]bool{}, map[string]int{}, 0
 	for _, node := range m.current.Nodes {
 		if node.State == NodeActive {
@@ -242,7 +242,7 @@ func (m *model) checkEven() {
 	if replicas, members := m.measureImbalance(ReplicaCount), m.measureImbalance(MaxMemberCount); max(replicas, members) > 0.1 {
 		m.t.Fatalf("imbalance is %.3f for replicas and %.3f for members, expected at most 0.1", replicas, members)
 	}
-	racks := newRackTable(m.current.Nodes)
+	racks := newRackTable(m.current)
 	for _, group := range m.current.Groups {
 		if racks.computePenalty(group.Members) != 0 {
 			m.t.Fatalf("group %+v has too many members in one rack", group)

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // move gives the role of the member at index to target. If target is a standby
 // the two exchange roles; otherwise the member is swapped out. An index equal
@@ -30,7 +33,7 @@ func findMemberIndex(members []Member, node NodeID) int {
 	return slices.IndexFunc(members, func(member Member) bool { return member.Node == node })
 }
 
-// balancer chooses moves by the penalty for hosts and racks first, and by load second.
+// balancer chooses moves by the penalty for failure domains first, and by load second.
 type balancer struct {
 	*topology
 	replicaLoad *loadTable
@@ -60,6 +63,8 @@ type moveFilter struct {
 	standbys []NodeID
 	// allowsSwap permits a target that is not a member.
 	allowsSwap bool
+	// requiresGain omits the swaps that improve neither the penalty nor the load.
+	requiresGain bool
 	// furtherTargets are permitted although they are not in service. None is a member.
 	furtherTargets []NodeID
 }
@@ -74,7 +79,7 @@ func (b *balancer) findMove(members []Member, index int, filter moveFilter) move
 		next := candidate.applyTo(buffer[:], members, 0)
 		candidate.penalty = b.computePenalty(next)
 		isBetter := best.target == 0 || candidate.penalty < best.penalty ||
-			candidate.penalty == best.penalty && load.counts[target] < load.counts[best.target]
+			candidate.penalty == best.penalty && load.isLighter(target, best.target)
 		if isBetter && b.allowsChange(members, next) {
 			best = candidate
 		}
@@ -87,14 +92,19 @@ func (b *balancer) findMove(members []Member, index int, filter moveFilter) move
 	for _, target := range filter.furtherTargets {
 		considerTarget(target)
 	}
-	if filter.allowsSwap {
-		for _, target := range load.listCandidates() {
-			if best.target != 0 && best.penalty == 0 && load.counts[target] >= load.counts[best.target] {
-				break
-			}
-			if findMemberIndex(members, target) < 0 {
-				considerTarget(target)
-			}
+	if !filter.allowsSwap {
+		return best
+	}
+	// Node 0 shares no failure domain, so no swap has a lower penalty than one to it.
+	minPenalty := b.computePenalty(move{index: index}.applyTo(buffer[:], members, 0))
+	needsLighterTarget := filter.requiresGain && minPenalty >= b.computePenalty(members)
+	for _, target := range load.listCandidates() {
+		isBestFinal := best.target != 0 && (best.penalty < minPenalty || best.penalty == minPenalty && !load.isLighter(target, best.target))
+		if isBestFinal || needsLighterTarget && !load.isWorthMoving(members[index].Node, target) {
+			break
+		}
+		if !b.isZoneClosed(members, index, target) && findMemberIndex(members, target) < 0 {
+			considerTarget(target)
 		}
 	}
 	return best
@@ -106,6 +116,7 @@ func (b *balancer) findMove(members []Member, index int, filter moveFilter) move
 // repeating them terminates.
 func (b *balancer) findImprovements(members []Member, filter moveFilter) []move {
 	penalty := b.computePenalty(members)
+	filter.requiresGain = true
 	var moves []move
 	// Moving a standby copies no shards, so a replica moves for the penalty only if that gains more.
 	standbyPenalty := penalty
@@ -114,8 +125,7 @@ func (b *balancer) findImprovements(members []Member, filter moveFilter) []move 
 		if len(load.targets) == 0 {
 			continue
 		}
-		isOverloaded := func(target NodeID) bool { return load.counts[member.Node]-load.counts[target] > load.tolerance }
-		if penalty == 0 && !isOverloaded(load.targets[0]) {
+		if penalty == 0 && !load.isWorthMoving(member.Node, load.targets[0]) {
 			continue
 		}
 		candidate := b.findMove(members, index, filter)
@@ -126,7 +136,7 @@ func (b *balancer) findImprovements(members []Member, filter moveFilter) []move 
 		if index >= ReplicaCount {
 			lowersPenalty, standbyPenalty = candidate.penalty < penalty, min(standbyPenalty, candidate.penalty)
 		}
-		if lowersPenalty || candidate.penalty <= penalty && isOverloaded(candidate.target) {
+		if lowersPenalty || candidate.penalty <= penalty && load.isWorthMoving(member.Node, candidate.target) {
 			moves = slices.Insert(moves, 0, candidate)
 		}
 	}
@@ -135,7 +145,7 @@ func (b *balancer) findImprovements(members []Member, filter moveFilter) []move 
 		if x.penalty != y.penalty || x.index >= ReplicaCount || y.index >= ReplicaCount {
 			return x.penalty - y.penalty
 		}
-		return b.replicaLoad.counts[members[y.index].Node] - b.replicaLoad.counts[members[x.index].Node]
+		return cmp.Compare(b.replicaLoad.computeLoad(members[y.index].Node, -1), b.replicaLoad.computeLoad(members[x.index].Node, -1))
 	})
 	return moves
 }

@@ -13,6 +13,8 @@ const (
 	sharedHostPenalty = 1 << (4 * iota)
 	excessRackMemberPenalty
 	sharedReplicaRackPenalty
+	sharedReplicaZonePenalty
+	excessZoneMemberPenalty
 	sharedReplicaHostPenalty
 	excessHostMemberPenalty
 )
@@ -27,18 +29,48 @@ type topology struct {
 	minLargeHostSize int
 	// enforcesHosts is false if the cluster has too few hosts to separate the replicas, lost hosts included.
 	enforcesHosts bool
+	// replicaScales is loadTable.scales for the replicas.
+	replicaScales []float64
+	// usesZones is Map.UsesZones. The next fields matter only then.
+	usesZones bool
+	zones     HostTable
+	// zoneCount counts the zones that have an active or a lost node.
+	zoneCount int
+	// zoneCapacity is the number of members that the zones' active nodes can give a group.
+	zoneCapacity int
+	// enforcesZoneReplicas is false once a drain has left two zones, and enforcesZoneMembers if those cannot hold a group with a standby.
+	enforcesZoneReplicas, enforcesZoneMembers bool
 }
 
 func newTopology(m *Map) *topology {
-	t := &topology{racks: newRackTable(m.Nodes), hosts: NewHostTable(m.Nodes), hostSizes: make([]int, len(m.Nodes)+1)}
+	t := &topology{racks: newRackTable(m), hosts: NewHostTable(m.Nodes), hostSizes: make([]int, len(m.Nodes)+1)}
 	for _, node := range m.Nodes {
 		if node.State == NodeActive {
 			t.hostSizes[t.hosts[node.ID]]++
 		}
 	}
-	t.minLargeHostSize = computeMinLargeHostSize(t.hostSizes)
-	t.enforcesHosts = t.hosts.CountHosts(m.ListNodesInState(NodeActive, NodeLost)) >= ReplicaCount
+	t.minLargeHostSize, t.replicaScales = computeMinLargeHostSize(t.hostSizes), computeScales(m)
+	nodes := m.ListNodesInState(NodeActive, NodeLost)
+	t.enforcesHosts = t.hosts.CountHosts(nodes) >= ReplicaCount
+	if t.usesZones = m.UsesZones(); t.usesZones {
+		t.zones = NewZoneTable(m)
+		t.zoneCapacity = t.zones.countPermittedMembers(m.ListNodesInState(NodeActive))
+		t.zoneCount = t.zones.CountHosts(nodes)
+		t.enforcesZoneReplicas = t.zoneCount >= ReplicaCount
+		t.enforcesZoneMembers = t.zones.countPermittedMembers(nodes) > ReplicaCount
+	}
 	return t
+}
+
+// countPermittedMembers returns how many of nodes one group may have.
+func (h HostTable) countPermittedMembers(nodes []NodeID) (count int) {
+	sizes := make([]int, len(h))
+	for _, node := range nodes {
+		if sizes[h[node]]++; sizes[h[node]] <= maxHostMemberCount {
+			count++
+		}
+	}
+	return count
 }
 
 // computeMinLargeHostSize divides a group's members among the hosts by size, with at most
@@ -68,11 +100,14 @@ func (t *topology) computeGroupSize() int {
 		// On a single host a smaller group is no safer.
 		capacity = nodeCount
 	}
+	if t.enforcesZoneMembers {
+		capacity = min(capacity, t.zoneCapacity)
+	}
 	// A group without a standby commits on two copies, which only a cluster of three nodes may do.
 	return min(MaxMemberCount, nodeCount, max(capacity, ReplicaCount+1))
 }
 
-// computePenalty is 0 if members are spread over hosts and racks as far as is useful.
+// computePenalty is 0 if members are spread over hosts, zones and racks as far as is useful.
 func (t *topology) computePenalty(members []Member) int {
 	violations := t.hosts.countViolations(members)
 	penalty := violations.excessMemberCount*excessHostMemberPenalty + violations.replicaPairCount*sharedReplicaHostPenalty
@@ -81,27 +116,58 @@ func (t *topology) computePenalty(members []Member) int {
 			penalty += t.hosts.countColocated(members[:index], member.Node) * sharedHostPenalty
 		}
 	}
+	if t.usesZones {
+		violations = t.zones.countViolations(members)
+		penalty += violations.excessMemberCount*excessZoneMemberPenalty + violations.replicaPairCount*sharedReplicaZonePenalty
+	}
 	return penalty + t.racks.computePenalty(members)
 }
 
 // allowsChange reports whether a group may go from members to next. A copy stays
-// missing rather than go to a host whose loss would then lose commits.
+// missing rather than go to a host or a zone whose loss would then lose commits.
 func (t *topology) allowsChange(members, next []Member) bool {
-	before, after := t.hosts.countViolations(members), t.hosts.countViolations(next)
-	return !t.enforcesHosts || after.replicaPairCount <= before.replicaPairCount && after.excessMemberCount <= before.excessMemberCount
+	isWithinLimits := func(domains HostTable, enforcesReplicas, enforcesMembers bool) bool {
+		before, after := domains.countViolations(members), domains.countViolations(next)
+		return (!enforcesReplicas || after.replicaPairCount <= before.replicaPairCount) && (!enforcesMembers || after.excessMemberCount <= before.excessMemberCount)
+	}
+	return isWithinLimits(t.hosts, t.enforcesHosts, t.enforcesHosts) && (!t.usesZones || isWithinLimits(t.zones, t.enforcesZoneReplicas, t.enforcesZoneMembers))
 }
 
-// rackTable maps a NodeID to a rack number. A node without a rack name is alone in its rack.
+// isZoneClosed is a quick test for most of the swaps that allowsChange refuses: those that exceed a limit in the zone of target.
+func (t *topology) isZoneClosed(members []Member, index int, target NodeID) bool {
+	exceedsLimit := func(roles []Member, limit int) bool {
+		return t.zones.countColocated(roles, target) >= limit &&
+			(index == len(members) || t.zones[target] != t.zones[members[index].Node] && t.zones.countColocated(roles, members[index].Node) <= limit)
+	}
+	return t.enforcesZoneReplicas && index < ReplicaCount && exceedsLimit(members[:min(len(members), ReplicaCount)], 1) ||
+		t.enforcesZoneMembers && exceedsLimit(members, maxHostMemberCount)
+}
+
+// hasViolation reports whether members exceed a limit of a host, or one of a zone that can be kept.
+func (t *topology) hasViolation(members []Member) bool {
+	return t.hosts.hasViolation(members) || t.enforcesZoneReplicas && t.zones.hasViolation(members)
+}
+
+// isExcessMember reports whether the host or the zone of node has too many of members.
+func (t *topology) isExcessMember(members []Member, node NodeID) bool {
+	return t.hosts.countColocated(members, node) > maxHostMemberCount || t.enforcesZoneMembers && t.zones.countColocated(members, node) > maxHostMemberCount
+}
+
+// rackTable maps a NodeID to a rack number. A node without a rack name is alone in its rack, and each zone has its own rack names.
 type rackTable []int
 
-func newRackTable(nodes []Node) rackTable {
-	racks := make(rackTable, len(nodes)+1)
-	numbers := map[string]int{}
-	for _, node := range nodes {
-		if numbers[node.Rack] == 0 || node.Rack == "" {
-			numbers[node.Rack] = int(node.ID)
+func newRackTable(m *Map) rackTable {
+	type rackKey struct{ zone, name string }
+	racks, numbers, usesZones := make(rackTable, len(m.Nodes)+1), map[rackKey]int{}, m.UsesZones()
+	for _, node := range m.Nodes {
+		key := rackKey{name: node.Rack}
+		if usesZones {
+			key.zone = node.Zone
 		}
-		racks[node.ID] = numbers[node.Rack]
+		if numbers[key] == 0 || node.Rack == "" {
+			numbers[key] = int(node.ID)
+		}
+		racks[node.ID] = numbers[key]
 	}
 	return racks
 }

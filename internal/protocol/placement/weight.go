@@ -1,6 +1,10 @@
 package placement
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	// weightUnit is the disk size in bytes that gives a default weight of 1.
@@ -20,4 +24,32 @@ func ChooseWeight(configured uint32, diskCapacity uint64, current uint32) uint32
 		return current
 	}
 	return weight
+}
+
+// computeScales returns, for each NodeID, the mean weight of the active nodes divided by that of the node. Weights within the
+// planner's tolerance count as equal, so that disks of nearly one size cause no moves. An unknown weight counts as the median.
+func computeScales(m *Map) []float64 {
+	scales := slices.Repeat([]float64{1}, len(m.Nodes)+1)
+	var weights []uint32
+	for index := range m.Nodes {
+		if node := &m.Nodes[index]; node.State == NodeActive && node.Weight != 0 {
+			weights = append(weights, node.Weight)
+		}
+	}
+	if len(weights) == 0 {
+		return scales
+	}
+	slices.Sort(weights)
+	rounded, lowest, sum := map[uint32]float64{}, weights[0], 0.0
+	for _, weight := range weights {
+		if weight-lowest > lowest/toleranceDivisor {
+			lowest = weight
+		}
+		rounded[weight] = float64(lowest)
+		sum += float64(lowest)
+	}
+	for index := range m.Nodes {
+		scales[index+1] = sum / float64(len(weights)) / cmp.Or(rounded[m.Nodes[index].Weight], rounded[weights[len(weights)/2]])
+	}
+	return scales
 }

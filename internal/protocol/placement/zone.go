@@ -1,0 +1,63 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// ListZones returns the names of the zones of nodes, in ascending order.
+func ListZones(nodes []Node) []string {
+	isZone := map[string]bool{}
+	for index := range nodes {
+		isZone[nodes[index].Zone] = true
+	}
+	delete(isZone, "")
+	return slices.Sorted(maps.Keys(isZone))
+}
+
+// UsesZones reports whether placement follows the zones: there are three or more, and every active member of a group has one.
+// A cluster that gains zones node by node therefore moves nothing before the last, and a new node without a zone changes nothing.
+func (m *Map) UsesZones() bool {
+	lacksZone := func(member Member) bool {
+		node := m.GetNode(member.Node)
+		return node.Zone == "" && node.State == NodeActive
+	}
+	return len(ListZones(m.Nodes)) >= ReplicaCount &&
+		!slices.ContainsFunc(m.Groups, func(group *Group) bool { return slices.ContainsFunc(group.Members, lacksZone) })
+}
+
+// NewZoneTable returns a HostTable in which each zone is one host, since both have the same limits. Unless m.UsesZones, each node is alone.
+func NewZoneTable(m *Map) HostTable {
+	zones, firstNodes, usesZones := make(HostTable, len(m.Nodes)+1), map[string]NodeID{}, m.UsesZones()
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		if firstNodes[node.Zone] == 0 || node.Zone == "" || !usesZones {
+			firstNodes[node.Zone] = node.ID
+		}
+		zones[node.ID] = firstNodes[node.Zone]
+	}
+	return zones
+}
+
+// FindCriticalZone returns a zone without which the servers in serverZones have no majority, or "".
+func FindCriticalZone(serverZones []string) string {
+	counts := map[string]int{}
+	for _, zone := range serverZones {
+		if counts[zone]++; zone != "" && 2*counts[zone] >= len(serverZones) {
+			return zone
+		}
+	}
+	return ""
+}
+
+// CheckZoneDrain refuses a drain of nodes that would leave too few zones, unless all of them are down.
+func (m *Map) CheckZoneDrain(nodes ...NodeID) error {
+	zones, before := NewZoneTable(m), slices.DeleteFunc(m.ListNodesInState(NodeActive, NodeLost), func(id NodeID) bool { return m.GetNode(id).Zone == "" })
+	zoneCount := zones.CountHosts(slices.DeleteFunc(slices.Clone(before), func(id NodeID) bool { return slices.Contains(nodes, id) }))
+	if !m.UsesZones() || zoneCount >= min(ReplicaCount, zones.CountHosts(before)) || !slices.ContainsFunc(nodes, func(id NodeID) bool { return m.GetNode(id).IsUp }) {
+		return nil
+	}
+	return fmt.Errorf("draining %s would leave %d zones with nodes, and a cluster with zones needs %d; add a node in zone %q or in a new zone first",
+		JoinNodeNames(nodes), zoneCount, ReplicaCount, m.GetNode(nodes[0]).Zone)
+}
