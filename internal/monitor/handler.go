@@ -13,9 +13,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// maxLabelSize is the limit in bytes of a node's address and of its rack name.
-const maxLabelSize = 255
-
 // HandleRequest implements transport.Handler.
 func (m *Monitor) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
 	command := &command{request: request, responder: responder}
@@ -50,9 +47,9 @@ func validateRequest(peer *transport.Peer, request wire.Message) error {
 		if peer.Role != transport.RoleNode || peer.Node != id {
 			return fmt.Errorf("%w: a heartbeat of node ID %d needs the certificate of that node", wire.StatusDenied, id)
 		}
-		if id == 0 || id > placement.MaxNodeID || request.Address == "" || max(len(request.Address), len(request.Zone), len(request.Rack), len(request.HostLabel)) > maxLabelSize {
-			return fmt.Errorf("%w: expected a node ID from 1 to %d, an address, and labels of at most %d bytes",
-				wire.StatusInvalid, placement.MaxNodeID, maxLabelSize)
+		if id == 0 || id > placement.MaxNodeID || request.Address == "" || len(request.Address+request.Zone+request.Rack+request.HostLabel) > placement.MaxNodeTextSize {
+			return fmt.Errorf("%w: expected a node ID from 1 to %d, and an address and labels of at most %d bytes together",
+				wire.StatusInvalid, placement.MaxNodeID, placement.MaxNodeTextSize)
 		}
 		if slices.ContainsFunc(request.Disks, func(record wire.DiskRecord) bool { return record.Node > placement.MaxNodeID }) {
 			return fmt.Errorf("%w: expected disk records of node IDs up to %d", wire.StatusInvalid, placement.MaxNodeID)

@@ -92,6 +92,9 @@ func (d Directory) Create(settings Settings, nodes, monitors []Server) error {
 }
 
 func checkInitialMap(initialMap *config.InitialMap) error {
+	if initialMap.GroupCount > placement.MaxGroupCount {
+		return fmt.Errorf("group count is %d, expected 1 to %d", initialMap.GroupCount, placement.MaxGroupCount)
+	}
 	m, err := initialMap.CreateMap()
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // ServerSyntax is what ParseServer accepts.
@@ -76,6 +78,9 @@ func ParseServer(text string, defaultPort int) (Server, error) {
 		if err := server.setOption(strings.TrimSpace(key), strings.TrimSpace(value)); err != nil {
 			return Server{}, fmt.Errorf("server %q: %w", text, err)
 		}
+	}
+	if size := len(server.GetAddress(0) + server.Zone + server.Rack + server.HostLabel); size > placement.MaxNodeTextSize {
+		return Server{}, fmt.Errorf("server %q has an address and labels of %d bytes, expected at most %d", text, size, placement.MaxNodeTextSize)
 	}
 	return server, nil
 }

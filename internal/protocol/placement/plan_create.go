@@ -6,12 +6,18 @@ import (
 	"time"
 )
 
+// These limits together keep a whole map within one wire message and one etcd request.
 const (
-	// MaxGroupCount keeps a whole map within one wire message.
-	MaxGroupCount = 1 << 17
+	// MaxGroupCount applies to a new cluster.
+	MaxGroupCount = 1 << 16
 	// MaxNodeID bounds the node table.
-	MaxNodeID = 1 << 14
+	MaxNodeID = 1 << 12
+	// MaxNodeTextSize is the limit in bytes of a node's address and labels together.
+	MaxNodeTextSize = 512
 )
+
+// maxEarlierGroupCount is the MaxGroupCount of release 0.2.1. A monitor creates the first map again at each start.
+const maxEarlierGroupCount = 1 << 17
 
 // CreateMap returns the first map of a cluster. It reads the Address, Zone, Rack,
 // HostLabel and Weight of nodes, and numbers them from 1.
@@ -19,7 +25,7 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 	switch {
 	case len(nodes) < ReplicaCount || len(nodes) > MaxNodeID:
 		return nil, fmt.Errorf("node count is %d, expected %d to %d", len(nodes), ReplicaCount, MaxNodeID)
-	case layout.GroupCount == 0 || layout.GroupCount > MaxGroupCount:
+	case layout.GroupCount == 0 || layout.GroupCount > maxEarlierGroupCount:
 		return nil, fmt.Errorf("group count is %d, expected 1 to %d", layout.GroupCount, MaxGroupCount)
 	case layout.StripeBlockCount == 0 || layout.ShardCount == 0 || leaseDuration <= 0:
 		return nil, fmt.Errorf("stripe size (%d blocks), shard count (%d) and lease (%v) must be positive",

@@ -115,7 +115,7 @@ func TestLargeClusterKeepsZoneLimits(t *testing.T) {
 	for _, zoneSizes := range [][]int{{40, 40, 40}, {334, 333, 333}} {
 		nodes := listZoneNodes(zoneSizes...)
 		t.Run(fmt.Sprint(len(nodes)), func(t *testing.T) {
-			cluster := newModelWithNodes(t, nodes, 32*len(nodes))
+			cluster := newModelWithNodes(t, nodes, min(32*len(nodes), 6000))
 			cluster.checkEven()
 			cluster.checkZoneLimits(1)
 

@@ -76,13 +76,14 @@ type installedFilter struct {
 
 // Network connects processes. It is safe for concurrent use.
 type Network struct {
-	mutex      sync.Mutex
-	random     *rand.Rand
-	conditions Conditions
-	filters    []*installedFilter
-	listeners  map[string]*Process
-	trace      xxh3.Hasher
-	callCount  int
+	mutex        sync.Mutex
+	random       *rand.Rand
+	conditions   Conditions
+	serverDelays map[string]time.Duration
+	filters      []*installedFilter
+	listeners    map[string]*Process
+	trace        xxh3.Hasher
+	callCount    int
 	// ignoresRegistrations is set by IgnoreRegistrations.
 	ignoresRegistrations atomic.Bool
 	hasRefusedReply      atomic.Bool
@@ -98,6 +99,16 @@ func (n *Network) SetConditions(conditions Conditions) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.conditions = conditions
+}
+
+// SetServerDelay adds delay to each request to the host called server, and to each reply.
+func (n *Network) SetServerDelay(server string, delay time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.serverDelays == nil {
+		n.serverDelays = map[string]time.Duration{}
+	}
+	n.serverDelays[server] = delay
 }
 
 // IgnoreRegistrations makes every later call accept the reply of any process, as release 0.2.0 does. Only the nodes' own checks then remain.
@@ -156,7 +167,7 @@ func (n *Network) transmitLocked(message *Message, encoding []byte, deliver func
 	case action == Reset || n.random.Float64() < n.conditions.ResetRate:
 		time.AfterFunc(connectionErrorDelay+n.drawDelayLocked(), func() { fail(ErrReset) })
 	default:
-		time.AfterFunc(n.drawDelayLocked(), deliver)
+		time.AfterFunc(n.drawDelayLocked()+n.serverDelays[message.Server], deliver)
 		if message.Reply == nil && n.random.Float64() < n.conditions.DuplicationRate {
 			time.AfterFunc(n.drawSkewedDelayLocked(2*transport.CallTimeout), deliver)
 		}
