@@ -29,7 +29,7 @@ func getHedgeDelay(acknowledgementLatency time.Duration) time.Duration {
 
 // computeExpectedLatencyLocked returns how long c takes if its node is as fast as those that have acknowledged, which may be in a nearer zone.
 func (r *round) computeExpectedLatencyLocked(c *memberCopy) time.Duration {
-	return max(r.latestLatency, r.serviceTime+r.view.GetZoneBaseline(c.member.Node))
+	return max(r.latestLatency, r.serviceTime+c.baseline)
 }
 
 // chooseAdditionsLocked replaces failed and late copies.

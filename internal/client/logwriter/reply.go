@@ -63,7 +63,7 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 		r.progress[refusal.Index].refusalCount++
 	}
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
-	r.serviceTime = max(r.serviceTime, latency-r.view.GetZoneBaseline(c.member.Node))
+	r.serviceTime = max(r.serviceTime, latency-c.baseline)
 	if r.acknowledgementCount++; r.hasQuorumLocked(elapsed) {
 		r.isNotified = true
 		r.signal.Notify()

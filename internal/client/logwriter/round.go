@@ -39,6 +39,8 @@ type memberCopy struct {
 	round  *round
 	member placement.Member
 	peer   *cluster.Peer
+	// baseline is that of the member's zone at the start of the round.
+	baseline time.Duration
 
 	state    copyState
 	isProbe  bool
@@ -85,7 +87,7 @@ func (s *stream) newRound(w write) *round {
 	}
 	r.copies = r.copyStorage[:len(r.group.Members)]
 	for index, member := range r.group.Members {
-		r.copies[index] = memberCopy{round: r, member: member, peer: view.GetPeer(member.Node)}
+		r.copies[index] = memberCopy{round: r, member: member, peer: view.GetPeer(member.Node), baseline: view.GetZoneBaseline(member.Node)}
 	}
 	slices.SortFunc(r.copies, func(left, right memberCopy) int {
 		return cmp.Or(cmp.Compare(left.peer.Appends.GetPenalty(), right.peer.Appends.GetPenalty()), cmp.Compare(left.peer.GetRank(), right.peer.GetRank()))

@@ -57,7 +57,7 @@ func newTopology(m *Map) *topology {
 		t.zoneCapacity = t.zones.countPermittedMembers(m.ListNodesInState(NodeActive))
 		t.zoneCount = t.zones.CountHosts(nodes)
 		t.enforcesZoneReplicas = t.zoneCount >= ReplicaCount
-		t.enforcesZoneMembers = t.zones.countPermittedMembers(nodes) > ReplicaCount
+		t.enforcesZoneMembers = t.enforcesZoneReplicas || t.zones.countPermittedMembers(nodes) > ReplicaCount
 	}
 	return t
 }
