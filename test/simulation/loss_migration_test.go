@@ -6,12 +6,13 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // storeLegacyLoss records a loss in every group, as release 0.2.1 does.
-func (s *scenario) storeLegacyLoss(isSearched bool) {
+func (s *scenario) storeLegacyLoss(isSearched bool, retiredNodes ...placement.NodeID) {
 	s.monitors.killProcesses()
 	stored := s.monitors.getMap()
 	editor := placement.NewEditor(stored)
@@ -19,6 +20,11 @@ func (s *scenario) storeLegacyLoss(isSearched bool) {
 		group := *row
 		group.LossCount, group.IsLossRanked, group.IsLossSearched = 1, true, isSearched
 		editor.SetGroup(group)
+	}
+	for _, id := range retiredNodes {
+		row := *stored.GetNode(id)
+		row.State, row.IsUp = placement.NodeRetired, false
+		editor.SetNode(row)
 	}
 	s.requireSuccess("store the loss", s.monitors.store.SaveMap(s.ctx, stored, editor.GetMap()))
 	s.monitors.mapsByVersion.Store(editor.GetMap().Version, editor.GetMap())
@@ -76,5 +82,49 @@ func TestMigrationDisturbsNoBusyDatabase(t *testing.T) {
 		s.commitPeriodically(sessions, 20*time.Millisecond, 4*time.Second)
 		s.requireEqual("the migration is pending", s.monitors.getMap().HasLegacyLoss(), false)
 		s.requireEqual("damaged databases", s.requireStatus().DamagedDatabaseCount, 0)
+	})
+}
+
+// Release 0.2.1 has started A without its volume, which may have the only copy of what a damaged database lacks.
+func TestMigrationGivesUpNoAwaitedDisk(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.requireHealth()
+		s.getMember('A').changeDisk(func(disk *memdisk.FileSystem) { s.requireSuccess("mark the disk", disk.CreateDirectory("replacement")) })
+		s.storeLegacyLoss(false)
+		time.Sleep(time.Minute)
+		s.requireEqual("unsearched groups", s.requireStatus().Groups.Unsearched, 1)
+		s.requireRecovery(s.createAbandonRequest("A"))
+		s.requireEqual("unsearched groups after the command", s.requireStatus().Groups.Unsearched, 0)
+	})
+}
+
+func TestMigrationGivesUpADrainedNodeOnlyAfterASearch(t *testing.T) {
+	for _, isSearched := range []bool{false, true} {
+		runScenarioWith(t, func(changed *settings) { changed.NodeCount = 6 }, func(s *scenario) {
+			s.requireHealth()
+			s.drainMember('E')
+			s.waitForHealth(status.Healthy)
+			s.getMember('E').cutPower()
+			s.storeLegacyLoss(isSearched)
+			time.Sleep(time.Minute)
+			s.requireEqual("the migration is pending", s.monitors.getMap().HasLegacyLoss(), !isSearched)
+			s.requireEqual("the disk is refused", s.countRefusedStarts(s.getMember('E')) > 0, isSearched)
+		})
+	}
+}
+
+func TestRetiredNodeOfEarlierReleaseStaysOut(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.NodeCount = 6 }, func(s *scenario) {
+		retired := s.getMember('E')
+		s.requireHealth()
+		s.drainMember('E')
+		s.waitForHealth(status.Healthy)
+		retired.cutPower()
+		unblock := s.blockMessages(selectTypes("", &wire.SurveyDisk{}))
+		s.storeLegacyLoss(false, retired.id)
+		s.requireRefusedStarts(retired)
+		unblock()
+		s.waitForHealth(status.Healthy)
+		s.requireRefusedStarts(retired)
 	})
 }
