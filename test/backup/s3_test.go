@@ -86,7 +86,7 @@ func checkBucketContract(t *testing.T, url string) {
 		return names
 	}
 	require.Empty(t, listNames("a"))
-	for _, key := range []string{"a/b/2", "a/b/1.x", "a/b/1", "a/b-c/1", "a/c/1", "a/d/1", "ab/1"} {
+	for _, key := range []string{"first", "a/b/2", "a/b/1.x", "a/b/1", "a/b-c/1", "a/c/1", "a/d/1", "ab/1"} {
 		require.NoError(t, objects.CreateObject(ctx, key, []byte(key)))
 	}
 	require.Equal(t, []string{"1", "1.x", "2"}, listNames("a/b"))
@@ -115,7 +115,11 @@ func checkBucketContract(t *testing.T, url string) {
 }
 
 func TestDirectoryKeepsTheBucketContract(t *testing.T) {
-	checkBucketContract(t, "file://"+t.TempDir()+"/new%20directory")
+	url := "file://" + t.TempDir() + "/new%20directory"
+	objects, err := bucket.Open(url)
+	require.NoError(t, err)
+	require.ErrorIs(t, objects.CreateObject(t.Context(), "a/1", nil), os.ErrNotExist)
+	checkBucketContract(t, url)
 }
 
 func TestNewClusterIsRestoredFromS3(t *testing.T) {

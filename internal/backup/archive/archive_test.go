@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -259,6 +260,20 @@ func TestUploadsFollowTheChangesAndChainsAreBounded(t *testing.T) {
 	f.database.position.LSN = 1
 	f.changeByte()
 	require.Equal(t, "base", f.runPass(false).Kind, "the LSN has decreased")
+}
+
+func TestChangeReplacesAnOldBase(t *testing.T) {
+	// Their channels must not belong to the bubble.
+	getCompressor()
+	getDecompressor()
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, nil)
+		f.addPoints("b")
+		time.Sleep(maxBaseAge + time.Second)
+		require.Equal(t, Unchanged, f.runPass(false))
+		f.changeByte()
+		require.Equal(t, "base", f.runPass(false).Kind)
+	})
 }
 
 // staleSource lists the checksums of another state than it reads.

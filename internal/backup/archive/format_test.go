@@ -1,6 +1,10 @@
 package archive
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
 	"path"
 	"slices"
 	"testing"
@@ -8,9 +12,31 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
+
+// Every later release must restore the backups in testdata, which have a base, an increment and a deletion.
+func TestFormatVersion1IsRestored(t *testing.T) {
+	for name, secret := range map[string][]byte{"plain": nil, "encrypted": testSecret} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/1/"+name)))
+		objects, err := bucket.Open("file://" + directory)
+		require.NoError(t, err)
+		stored, err := Open(t.Context(), objects, secret)
+		require.NoError(t, err)
+		manifest, deletionTime, err := stored.GetSeries(testName).FindState(t.Context(), nil)
+		require.NoError(t, err)
+		require.True(t, deletionTime.After(manifest.Time))
+		file, err := os.Create(path.Join(directory, "restored.db"))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(stored.GetSeries(testName).Extract(t.Context(), manifest, file, func(int64) {}), file.Close()))
+		content, err := os.ReadFile(file.Name())
+		require.NoError(t, err)
+		require.Equal(t, "5015c56f842271203195a258717805efeadc6f7ff6a36c9502615c93a597f75a", fmt.Sprintf("%x", sha256.Sum256(content)))
+	}
+}
 
 // FuzzDecodeObject takes its input as an object, as a frame with a valid checksum, and as the payload of a valid object.
 func FuzzDecodeObject(f *testing.F) {

@@ -24,6 +24,10 @@ func (b directoryBucket) CreateObject(ctx context.Context, key string, content [
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	// Only a top-level object, such as the first of a backup, creates the root. Otherwise its absence means that it has been moved or unmounted.
+	if _, err := os.Stat(b.root); err != nil && path.Dir(key) != "." {
+		return err
+	}
 	objectPath := filepath.Join(b.root, key)
 	file, err := createWithDirectory(objectPath + ".tmp-" + rand.Text())
 	if err != nil {
