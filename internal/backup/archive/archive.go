@@ -15,7 +15,7 @@
 // A writer that stalls within its commit for longer than the retention can add a point that
 // has already expired, and whose objects are gone. Its restore fails, and the next prune deletes it.
 //
-// docs/formats.md describes the objects.
+// docs/design/backup.md describes the objects.
 package archive
 
 import (

@@ -358,6 +358,31 @@ func TestMissingPointFailsOnlyTheRestoresThatMayNeedIt(t *testing.T) {
 	require.Len(t, verified.Problems, 1)
 }
 
+func TestIntactLayersOfAnotherStateFailARestore(t *testing.T) {
+	f := newFixture(t, nil)
+	f.addPoints("bi")
+	writer, err := f.series.OpenWriter(t.Context())
+	require.NoError(t, err)
+	manifest := writer.newManifest(testName, f.database.position)
+	manifest.digest, manifest.layers = writer.Newest.digest, writer.Newest.layers[:1]
+	require.NoError(t, writer.commitPoint(t.Context(), manifest))
+	_, err = f.restoreState(nil)
+	require.ErrorContains(t, err, "digest")
+}
+
+func TestWriterConflictsWithAPrunedPoint(t *testing.T) {
+	f := newFixture(t, nil)
+	f.addPoints("b")
+	writer, err := f.series.OpenWriter(t.Context())
+	require.NoError(t, err)
+	f.addPoints("bb")
+	f.pruneUntil(time.Now())
+	keys := f.listKeys()
+	_, err = writer.AddState(t.Context(), testName, f.database, false)
+	require.ErrorIs(t, err, ErrConflict)
+	require.Equal(t, keys, f.listKeys())
+}
+
 func TestPassReplacesADamagedParent(t *testing.T) {
 	f := newFixture(t, nil)
 	for _, losesManifest := range []bool{false, true} {

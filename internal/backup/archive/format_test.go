@@ -86,7 +86,7 @@ func TestIndexesMergeAcrossTheirBoundaries(t *testing.T) {
 	var layers []layer
 	for _, stride := range []uint64{1, 2, 100_000} {
 		var all index
-		for block := uint64(0); block < blockCount; block += stride {
+		for block := uint64(5); block < blockCount; block += stride {
 			expected[block] = block*7 + stride
 			all.blocks, all.checksums = append(all.blocks, block), append(all.checksums, expected[block])
 		}

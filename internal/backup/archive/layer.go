@@ -156,13 +156,12 @@ type indexCursor struct {
 
 // indexMerger is a ChecksumSource for the state that a list of layers describes. Its calls must name consecutive ranges from block 0 on.
 type indexMerger struct {
-	series     Series
-	cursors    []indexCursor
-	blockCount uint64
+	series  Series
+	cursors []indexCursor
 }
 
 func (s Series) mergeIndexes(layers []layer) *indexMerger {
-	merger := &indexMerger{series: s, blockCount: countBlocks(layers)}
+	merger := &indexMerger{series: s}
 	for _, merged := range layers {
 		merger.cursors = append(merger.cursors, indexCursor{layer: merged})
 	}
@@ -178,7 +177,7 @@ func (m *indexMerger) refillCursor(ctx context.Context, cursor *indexCursor) (er
 	return err
 }
 
-// ReadChecksums gives 0 for a block beyond the state's end.
+// ReadChecksums gives 0 for a block that no layer has. As in Extract, a truncation removes no block from earlier layers.
 func (m *indexMerger) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
 	var readers errgroup.Group
 	for cursorIndex := range m.cursors {
@@ -191,9 +190,7 @@ func (m *indexMerger) ReadChecksums(ctx context.Context, firstBlock uint64, chec
 	for cursorIndex := range m.cursors {
 		cursor := &m.cursors[cursorIndex]
 		for rest := &cursor.remaining; len(rest.blocks) > 0 && rest.blocks[0]-firstBlock < uint64(len(checksums)); {
-			if rest.blocks[0] < m.blockCount {
-				checksums[rest.blocks[0]-firstBlock] = rest.checksums[0]
-			}
+			checksums[rest.blocks[0]-firstBlock] = rest.checksums[0]
 			rest.blocks, rest.checksums = rest.blocks[1:], rest.checksums[1:]
 			if err := m.refillCursor(ctx, cursor); err != nil {
 				return err
