@@ -38,7 +38,8 @@ A test runs a competing pass or prune before each bucket operation of another. I
 
 - A series first started at the current minute, so that two first writers would collide. A name that was pruned and reused within that minute then reused its keys, beside a slow prune.
   A series now starts at the current microsecond, and a manifest says whether it has a predecessor.
-- The conditional write seemed to exclude every stale writer. It does not once a prune has deleted the competing point. A listing before the write leaves only a writer that stalls there for the whole retention, whose point has expired.
+- A listing and then a conditional write seemed to exclude every stale writer. One that stalls between them for the whole retention still succeeds, because a prune has deleted the competing point.
+  Its own point has then expired too, so this stays, and a test checks that no retained point suffers.
 
 A service's lease on a name without a database looked like an interrupted import once the service was killed. It now stores a tombstone first.
 

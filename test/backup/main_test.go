@@ -17,6 +17,14 @@ import (
 
 const createTable = "CREATE TABLE item(id INTEGER PRIMARY KEY, value BLOB)"
 
+func TestMain(m *testing.M) {
+	// The race detector would delay the exit of each command by a second.
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // result has the fields of the JSON output of all backup commands.
 type result struct {
 	Name, Label, Status string

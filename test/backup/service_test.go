@@ -93,10 +93,11 @@ func TestServicesDivideTheDatabasesAndTakeOver(t *testing.T) {
 	t.Parallel()
 	const databaseCount = 24
 	s := startSite(t)
-	s.executeAndClose("orders", createTable)
-	for index := range databaseCount - 1 {
-		s.MustRunPicket("db", "clone", "orders", fmt.Sprint("clone-", index))
+	sourceDirectory := t.TempDir()
+	for index := range databaseCount {
+		require.NoError(t, os.WriteFile(filepath.Join(sourceDirectory, strconv.Itoa(index)), nil, 0o600))
 	}
+	s.MustRunPicket("db", "import", sourceDirectory)
 	first, second := s.startService(), s.startService()
 	first.waitForMetric("assigned_databases", func(count float64) bool {
 		return count > 0 && count < databaseCount && count+second.fetchMetric("assigned_databases") == databaseCount
