@@ -36,6 +36,8 @@ Its rules come from a small executable model, which had no member changes, moved
 ## What got worse
 
 - A node that is down during the command can return only empty. Before, it could bring the only copy back later. The command therefore refuses until that node is named, and lists the damage first.
+- An epoch of which no disk has a trace can be granted again. Before, each loss had its own range.
+- The code did not shrink: about 2,000 lines replaced 1,650. Of those, the messages and their codecs take 250, the list of damage is new, and the migration can go with the support for release 0.2.1.
 - The commands need a running majority of every group, and all servers upgraded.
 - The list without `--force` omits lost chunks, corrupt blocks, and the shards of a bulk load without a checkpoint. `db check` and an export find those afterwards.
 

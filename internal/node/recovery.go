@@ -20,9 +20,10 @@ import (
 
 // recoveryAttempt is the latest attempt in which this process has taken part.
 type recoveryAttempt struct {
-	// mutex is held during a wire.StoreRequirements, so that a delayed one cannot replace the ID of a later attempt.
 	mutex      sync.Mutex
 	generation uint64
+	// isStoring is set during a wire.StoreRequirements, so that a delayed one cannot replace the ID of a later attempt.
+	isStoring bool
 	// purgeTime is the earliest time for a purge. The requirement of a database that
 	// has been purged since the survey would bring its name back as a damaged one.
 	purgeTime time.Time
@@ -61,6 +62,8 @@ func (n *Node) mergeLogs(request *wire.MergeLogs) (err error) {
 	n.recovery.mutex.Lock()
 	if request.Generation > n.recovery.generation {
 		n.recovery.generation, n.recovery.purgeTime = request.Generation, time.Now().Add(servertiming.RecoveryTimeout)
+	} else if request.Generation == n.recovery.generation && request.AwaitsVotes {
+		n.recovery.purgeTime = time.Time{}
 	}
 	n.recovery.mutex.Unlock()
 	for _, index := range n.listMemberships(clusterMap) {
@@ -155,13 +158,31 @@ func (n *Node) flushCommitLog() error {
 	return commitLog.WaitDurable(commitLog.GetEnd())
 }
 
-func (n *Node) storeRequirements(request *wire.StoreRequirements) error {
-	attempt := &n.recovery
-	attempt.mutex.Lock()
-	defer attempt.mutex.Unlock()
-	if request.Generation != attempt.generation || len(request.Requirements) > 0 && !time.Now().Before(attempt.purgeTime) {
+// beginStore returns nil if request belongs to the latest attempt. The caller must then call endStore.
+func (a *recoveryAttempt) beginStore(request *wire.StoreRequirements) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if request.Generation != a.generation || len(request.Requirements) > 0 && !time.Now().Before(a.purgeTime) {
 		return fmt.Errorf("%w: the recovery at generation %d has ended", wire.StatusStaleGeneration, request.Generation)
 	}
+	if a.isStoring {
+		return fmt.Errorf("%w: it is still storing earlier requirements", wire.StatusNotReady)
+	}
+	a.isStoring = true
+	return nil
+}
+
+func (a *recoveryAttempt) endStore() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.isStoring = false
+}
+
+func (n *Node) storeRequirements(request *wire.StoreRequirements) error {
+	if err := n.recovery.beginStore(request); err != nil {
+		return err
+	}
+	defer n.recovery.endStore()
 	for _, requirement := range request.Requirements {
 		index := n.clusterMap.Load().Layout.GetLockGroup(requirement.Name)
 		err := n.runMutator(index, 0, func(*group) (wal.Sequence, error) {
@@ -181,6 +202,5 @@ func (n *Node) storeRequirements(request *wire.StoreRequirements) error {
 	if err := n.flushCommitLog(); err != nil || request.RecoveryID == 0 {
 		return err
 	}
-	attempt.purgeTime = time.Time{}
 	return n.storeRecoveryID(request.RecoveryID)
 }
