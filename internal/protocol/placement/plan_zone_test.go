@@ -146,9 +146,6 @@ func TestReplicasFollowWeights(t *testing.T) {
 	for name, nodes := range map[string][]Node{"hosts": listHostNodes(0, slices.Repeat([]int{1}, 30)...), "zones": listZoneNodes(39, 39, 39)} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newModelWithNodes(t, nodes, 3840)
-			cluster.editNodes(func(node *Node) { node.Weight = 3576 + uint32(node.ID)%3*75 })
-			require.False(t, cluster.runPlan(), "the planner moved a group between disks of 3.84 and 4 TB")
-
 			cluster.editNodes(func(node *Node) { node.Weight = 1000 << (node.ID % 3) })
 			cluster.runUntilConverged()
 			cluster.checkConverged()
@@ -162,6 +159,19 @@ func TestReplicasFollowWeights(t *testing.T) {
 			require.LessOrEqual(t, float64(cluster.replicaMoveCount), neededCount*5/4)
 		})
 	}
+}
+
+// After a rebalancing, the loads differ by the whole tolerance.
+func TestNearlyEqualDisksCauseNoMove(t *testing.T) {
+	cluster := newModel(t, 30, 0, 3840)
+	added := cluster.addNode(0)
+	cluster.runUntilConverged()
+	cluster.editNodes(func(node *Node) {
+		if node.Weight = 3840; node.ID == added {
+			node.Weight = 4000
+		}
+	})
+	require.False(t, cluster.runPlan())
 }
 
 func TestChooseWeight(t *testing.T) {
