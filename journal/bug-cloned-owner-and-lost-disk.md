@@ -26,6 +26,19 @@ A record is discarded only if a majority of the members provably has not acknowl
 
 `db export --commit` reads the database with either record. `db resolve` is a takeover that prefers one, and writes it again under its own epoch.
 
+## Member changes
+
+A model that tested the fix drained A and B of five nodes, with no lost disk. D and E were then a majority of three, so the database opened with the failed commit, and the status was `healthy`.
+
+The rule assumes that a commit is on a majority of the current members. The catch-ups after a removal normally ensure that, but D and E keep their own record.
+Those catch-ups now fail while the remaining members do not decide the LSN, so the next removal waits for `db resolve`. The members vote meanwhile.
+
+The first attempt failed only a catch-up whose sources left the LSN undecided. That changed nothing here: the removed member is a source, and with it the LSN is decided.
+A condition in the planner was rejected without a build, because each member change would need a new audit.
+
+A swap still loses one copy: the new member stores a marker, and the former one deletes its log. The new member cannot wait for the operator as a voter does, because `db resolve` needs its answer.
+Keeping the record would need a log that stores several records for one LSN.
+
 ## Cost and limits
 
 A restarted member cannot prove that it never had a record. So two commits that have both failed can need an operator too.
@@ -35,3 +48,4 @@ While a member is down, a database with such records can be unavailable. A dispu
 
 `TestNoMajorityChoosesRivalOfCommit` enumerates three records on three to five members, with every set of sources and every majority.
 `TestLostDiskBesideClonedOwnerNeedsOperator` and `TestLostDiskOfFailedCloneIsNoDamage` run the simulation.
+`TestShrinkWaitsForResolutionOfDispute` and `TestKnownBugReplacedMembersDeleteDisputedCommit` cover member changes.

@@ -88,7 +88,9 @@ A node's first process is exempt, so a new cluster does not wait. Owners that su
 
 The survivor still reads its own lost commits until its lease ends, while `mode=ro` connections of other processes show the restored state. Reads without a request allow nothing else.
 
-By reasoning, the wait does not stop the owner whose lock is in the snapshot, if it was paused through the survivor's whole ownership. Its renewals must be granted, as after a power loss.
+The wait does not stop the owner whose lock is in the snapshot, if it was paused through the survivor's whole ownership. Its renewals must be granted, as after a power loss.
+
+`TestKnownBugSurvivingOwnerReadsBesideRestoredReader` and `TestKnownBugSurvivingOwnerReadsBesideItsPredecessor` show both.
 
 ## Tests
 

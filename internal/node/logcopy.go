@@ -31,6 +31,8 @@ type logCopier struct {
 	groupIndex placement.GroupIndex
 	row        *placement.Group
 	sources    []transport.Endpoint
+	// formerSources are the sources that are no longer members.
+	formerSources []transport.Endpoint
 	// lists has the lock objects of each source.
 	lists []*wire.LockList
 	// purgedSources has, by name, the sources whose log is that of a purged database.
@@ -45,6 +47,8 @@ type logCopier struct {
 	acceptsBlank bool
 	// hasSkippedCopy is set once skipCopy has applied.
 	hasSkippedCopy atomic.Bool
+	// disputeError names a database whose conflicting records keep a voter's catch-up from finishing, or is nil.
+	disputeError atomic.Pointer[error]
 }
 
 // newLogCopier fetches the remaining pages of the members whose responses to request are firstPages.
@@ -56,7 +60,11 @@ func (n *Node) newLogCopier(clusterMap *placement.Map, request wire.ListLocks, f
 	copies := catchup.Copies{SourceCount: len(firstPages), IntactCount: intactCount, IsLocalBlank: n.checkSource(request.Group) != nil}
 	c := &logCopier{node: n, groupIndex: request.Group, row: clusterMap.Groups[request.Group], lists: lists, copies: copies, listTime: n.options.Clock()}
 	for _, page := range firstPages {
-		c.sources = append(c.sources, transport.GetNodeEndpoint(clusterMap.GetNode(page.Node)))
+		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(page.Node))
+		c.sources = append(c.sources, endpoint)
+		if _, isMember := c.row.FindMember(page.Node); !isMember {
+			c.formerSources = append(c.formerSources, endpoint)
+		}
 	}
 	return c, nil
 }
@@ -76,6 +84,9 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	states, floors := commitlog.MergeLockLists(c.lists)
 	if err := c.copyDatabases(states); err != nil {
 		return false, err
+	}
+	if err := c.disputeError.Load(); err != nil {
+		return false, *err
 	}
 	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, floors)
 }
@@ -169,9 +180,13 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	}}
 	// Each database starts with another source, so that they share the reads.
 	firstIndex := state.Last.Checksum % uint64(max(len(c.sources), 1))
+	var formerIndexes []int
 	for _, endpoint := range slices.Concat(c.sources[firstIndex:], c.sources[:firstIndex]) {
 		if slices.Contains(c.purgedSources[state.Name], endpoint) {
 			continue
+		}
+		if slices.Contains(c.formerSources, endpoint) {
+			formerIndexes = append(formerIndexes, len(sources))
 		}
 		sources = append(sources, c.createSource(endpoint, state.Name))
 	}
@@ -179,6 +194,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
 	if err == nil {
 		c.reportDiscardedCommit(state.Name, union)
+		c.recordDispute(state.Name, union, formerIndexes)
 		union.WithholdDisputes(catchup.LocalIndex, c.node.isVoter(c.groupIndex), c.row.CountMajority())
 		c.omitReplicated(ctx, database, union, time.Since(readTime))
 		err = union.FetchPayloads(ctx, c.copies.IsSufficientWithout)
@@ -203,6 +219,15 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 		return fmt.Errorf("copy %q: %w", state.Name, err)
 	}
 	return nil
+}
+
+// recordDispute sets disputeError if the members that remain after a removal do not decide between conflicting records.
+// A member keeps its own record, so the commit cannot get a majority of the smaller group, and a further removal could give its rival one.
+func (c *logCopier) recordDispute(name string, union *commitlog.Union, formerIndexes []int) {
+	// A voter catches up only after a removal.
+	if dispute := union.FindDisputeWithout(formerIndexes, c.row.CountMajority()); dispute != nil && c.node.isVoter(c.groupIndex) {
+		c.disputeError.Store(new(fmt.Errorf("the removal of a member waits for `picket db resolve` of %q: %w", name, dispute)))
+	}
 }
 
 // reportDiscardedCommit exposes a loss that no position has revealed, when a member returns with the commits.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // emptyDisk restarts a member on an empty disk. It catches up without the locks of unreadMember.
@@ -37,18 +39,16 @@ func (s *scenario) readDisputedValue(process operator) (_ string, err error) {
 	return string(value), err
 }
 
-// requireDispute returns the IDs of the conflicting commits.
-func (s *scenario) requireDispute(process operator) []string {
+// requireDispute returns the result of listDisputedValues.
+func (s *scenario) requireDispute(process operator) map[string]string {
 	_, err := process.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
 	s.requireError("open", err, commitlog.ErrBrokenChain)
 	_, err = s.readDisputedValue(process)
 	s.requireError("read", err, commitlog.ErrBrokenChain)
 	s.waitForHealth(status.Unavailable)
-	damages, err := process.FindDamage(s.ctx)
-	s.requireSuccess("check the databases", err)
-	s.requireEqual("number of damaged databases", len(damages), 1)
-	s.requireEqual("number of conflicting commits", len(damages[0].ConflictingCommits), 2)
-	return damages[0].ConflictingCommits
+	commitIDs := s.listDisputedValues(process)
+	s.requireEqual("values of the commits", fmt.Sprint(slices.Sorted(maps.Keys(commitIDs))), "[on ABC on CDE]")
+	return commitIDs
 }
 
 // C has acknowledged the record of A and B. Without its disk, that record cannot be told from the one of D and E.
@@ -70,17 +70,7 @@ func TestLostDiskBesideClonedOwnerNeedsOperator(t *testing.T) {
 			commitIDs := s.requireDispute(process)
 
 			s.requireEqual("refusal of an unknown commit", process.ResolveConflict(s.ctx, s.model.name, "1") != nil, true)
-			var values []string
-			for _, commitID := range commitIDs {
-				exporter := s.startOperator()
-				s.requireSuccess("select a commit", exporter.SelectCommit(s.ctx, s.model.name, commitID))
-				value, err := s.readDisputedValue(exporter)
-				exporter.Close()
-				s.requireSuccess("read with the commit", err)
-				values = append(values, value)
-			}
-			s.requireEqual("values of the commits", fmt.Sprint(slices.Sorted(slices.Values(values))), "[on ABC on CDE]")
-			s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, commitIDs[slices.Index(values, "on ABC")]))
+			s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, commitIDs["on ABC"]))
 			s.verifyOn("CDE", owner)
 			s.waitForHealth(status.Healthy)
 		})
@@ -101,5 +91,60 @@ func TestLostDiskOfFailedCloneIsNoDamage(t *testing.T) {
 		s.requireSuccess("check the databases", err)
 		s.requireEqual("number of damaged databases", len(damages), 0)
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// listDisputedValues returns the ID of each conflicting commit by the value that it has written.
+func (s *scenario) listDisputedValues(process operator) map[string]string {
+	damages, err := process.FindDamage(s.ctx)
+	s.requireSuccess("check the databases", err)
+	s.requireEqual("number of damaged databases", len(damages), 1)
+	commitIDs := map[string]string{}
+	for _, commitID := range damages[0].ConflictingCommits {
+		exporter := s.startOperator()
+		s.requireSuccess("select a commit", exporter.SelectCommit(s.ctx, s.model.name, commitID))
+		value, err := s.readDisputedValue(exporter)
+		exporter.Close()
+		s.requireSuccess("read with the commit", err)
+		commitIDs[value] = commitID
+	}
+	return commitIDs
+}
+
+// Without A and B, the failed commit of D and E would be on a majority of the three remaining members.
+func TestShrinkWaitsForResolutionOfDispute(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		defer process.Close()
+		s.storeRivalRecord()
+		drained := []*nodeHost{s.getMember('A'), s.getMember('B')}
+		for _, host := range drained {
+			s.sendDrain(host.id, false)
+		}
+		time.Sleep(3 * time.Minute)
+		commitIDs := s.requireDispute(process)
+
+		s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, commitIDs["on ABC"]))
+		for _, host := range drained {
+			s.requireSuccess("drain "+host.name, s.waitUntil(func() error { return checkEqual(s.isMember(host.id), false) }))
+		}
+		value, err := s.readDisputedValue(process)
+		s.requireSuccess("read", err)
+		s.requireEqual("value", value, "on ABC")
+	})
+}
+
+// Each new member stores a marker, and the member that it replaces then deletes its record.
+func TestKnownBugReplacedMembersDeleteDisputedCommit(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.NodeCount = len(memberLetters) + 2 }, func(s *scenario) {
+		process := s.startOperator()
+		defer process.Close()
+		s.storeRivalRecord()
+		s.emptyDisk('C', "E")
+		s.drainMember('A')
+		s.drainMember('B')
+		time.Sleep(time.Minute)
+		_, hasCommit := s.listDisputedValues(process)["on ABC"]
+		knownbug.ExpectFailure(t, "replaced members delete a conflicting commit", checkEqual(hasCommit, true))
 	})
 }

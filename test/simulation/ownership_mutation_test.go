@@ -16,6 +16,9 @@ func listOwnershipMutations() []mutation {
 		{"repetition of a failed release", harness.Patch{
 			Path: "internal/client/lease/release.go", Function: "repeatRelease", Statement: "return nil",
 		}, "TestReopenAfterRestartWaitsForNoOwnLease", "milliseconds to reopen"},
+		{"wait of a removal for a dispute", harness.Patch{
+			Path: "internal/node/logcopy.go", Function: "recordDispute", Statement: "return",
+		}, "TestShrinkWaitsForResolutionOfDispute", "commit log is not a chain"},
 		{"marker of a dispute", harness.Patch{
 			Path: "internal/protocol/commitlog/dispute.go", Function: "WithholdDisputes", Statement: "isVoter = true",
 		}, "TestLostDiskBesideClonedOwnerNeedsOperator", "does not see exactly the acknowledged commits"},

@@ -131,6 +131,21 @@ func (u *Union) WithholdDisputes(localIndex int, isVoter bool, majority int) {
 	u.Entries = slices.DeleteFunc(u.Entries, func(entry wire.LogEntry) bool { return slices.Contains(omittedLSNs, entry.Record.LSN) })
 }
 
+// FindDisputeWithout returns a dispute that the sources other than those at excludedIndexes do not decide, or nil.
+func (u *Union) FindDisputeWithout(excludedIndexes []int, majority int) *DisputeError {
+	if len(u.disputes) == 0 {
+		return nil
+	}
+	var remaining Union
+	for index, header := range u.headers {
+		if !slices.Contains(excludedIndexes, index) {
+			remaining.headers = append(remaining.headers, header)
+		}
+	}
+	remaining.selectEntries()
+	return remaining.ResolveDisputes(majority, 0)
+}
+
 // HasUndecidedEnd reports whether the logs of all memberCount members end in a dispute that they do not decide.
 func HasUndecidedEnd(logs []*wire.LogSummary, memberCount, majority int) bool {
 	union := Union{headers: make([]wire.LogPage, max(memberCount, len(logs)))}
