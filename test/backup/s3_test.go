@@ -103,7 +103,7 @@ func checkBucketContract(t *testing.T, url string) {
 
 	var writers sync.WaitGroup
 	var successCount atomic.Int32
-	for range 8 {
+	for range 3 { // SeaweedFS delays each contender by a second or more.
 		writers.Go(func() {
 			if objects.CreateObject(ctx, "contended", []byte("content")) == nil {
 				successCount.Add(1)
