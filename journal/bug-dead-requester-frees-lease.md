@@ -43,6 +43,8 @@ If the owner dies too, a plain open waits up to 9 s after its last message, whic
 
 A requester's barrier ends the ownership even if that open then times out, because the owner cannot tell. A plain open may follow it.
 The first version of the random test counted that as a violation, in 4 of 1,500 runs. The three of those whose messages were read were such cases.
+Its second version accepted any barrier that the requester had sent, even a lost one. It now also requires that the ownership had ended before the plain open's first record.
+That fails 19 of 200 runs without the invariant, and none of 1,500 with it.
 
 ## Tests
 

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,6 +62,7 @@ func (s *scenario) handOverWithMessageLoss(seed uint64) {
 		contenderEnd = time.Now()
 		return err
 	})
+	hasEvictedOwner := s.watchEviction(owner, contender)
 	random := rand.New(rand.NewPCG(seed, 0))
 	lossRate, killDelay := 0.1+0.3*random.Float64(), time.Duration(random.Int64N(int64(time.Millisecond)<<random.IntN(10)))
 	var mutex sync.Mutex
@@ -94,9 +96,30 @@ func (s *scenario) handOverWithMessageLoss(seed uint64) {
 	hasRequesterEnded := waitForRequester() != nil || seed%2 == 1
 	endLoss()
 	if waitForContender() == nil {
+		s.requireEqual("the plain open has evicted the owner", hasEvictedOwner(), false)
 		// The requester's barrier ends the ownership, even if the requester then dies or times out.
 		s.requireEqual("the plain open follows the requester's barrier", barrierCount.Load() > 0, true)
 		// A failed open returns after its release and its withdrawal.
 		s.requireEqual("the plain open follows the requester's end", hasRequesterEnded && contenderEnd.After(requesterEnd.Add(-2*timing.ReleaseTimeout)), true)
 	}
+}
+
+// watchEviction returns a function that reports whether contender has sent a record before the lease of owner had ended.
+func (s *scenario) watchEviction(owner *session, contender *client) (hasEvicted func() bool) {
+	var isEvicted atomic.Bool
+	checkOwner := sync.OnceFunc(func() {
+		isEvicted.Store(true)
+		go func() {
+			// CheckLease takes simulated time only if it waits for a lease that has not ended.
+			start := time.Now()
+			isEvicted.Store(owner.volume.CheckLease() == nil || time.Since(start) > 0)
+		}()
+	})
+	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if _, isAppend := message.Request.(*wire.Append); isAppend && message.Client == contender.name {
+			checkOwner()
+		}
+		return simnet.Deliver
+	})
+	return isEvicted.Load
 }
