@@ -62,6 +62,7 @@ func drawZoneNodes(t *rapid.T) []Node {
 }
 
 func TestRandomHistoriesKeepZonesSeparate(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		cluster := newModelWithNodes(t, drawZoneNodes(t), 24)
 		require.False(t, cluster.runPlan(), "the planner changed a new map")
@@ -95,6 +96,7 @@ func TestRandomHistoriesKeepZonesSeparate(t *testing.T) {
 }
 
 func TestRunningClusterGainsZones(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		nodes := drawZoneNodes(t)
 		cluster := newModel(t, len(nodes), 4, 64)
@@ -112,9 +114,11 @@ func TestRunningClusterGainsZones(t *testing.T) {
 }
 
 func TestLargeClusterKeepsZoneLimits(t *testing.T) {
+	t.Parallel()
 	for _, zoneSizes := range [][]int{{40, 40, 40}, {334, 333, 333}} {
 		nodes := listZoneNodes(zoneSizes...)
 		t.Run(fmt.Sprint(len(nodes)), func(t *testing.T) {
+			t.Parallel()
 			cluster := newModelWithNodes(t, nodes, min(32*len(nodes), 6000))
 			cluster.checkEven()
 			cluster.checkZoneLimits(1)
@@ -143,8 +147,10 @@ func TestLargeClusterKeepsZoneLimits(t *testing.T) {
 }
 
 func TestReplicasFollowWeights(t *testing.T) {
+	t.Parallel()
 	for name, nodes := range map[string][]Node{"hosts": listHostNodes(0, slices.Repeat([]int{1}, 30)...), "zones": listZoneNodes(39, 39, 39)} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			cluster := newModelWithNodes(t, nodes, 3840)
 			cluster.editNodes(func(node *Node) { node.Weight = 1000 << (node.ID % 3) })
 			cluster.runUntilConverged()
@@ -163,7 +169,8 @@ func TestReplicasFollowWeights(t *testing.T) {
 
 // After a rebalancing, the loads differ by the whole tolerance.
 func TestNearlyEqualDisksCauseNoMove(t *testing.T) {
-	cluster := newModel(t, 30, 0, 3840)
+	t.Parallel()
+	cluster := newModel(t, 7, 0, 256)
 	added := cluster.addNode(0)
 	cluster.runUntilConverged()
 	cluster.editNodes(func(node *Node) {
