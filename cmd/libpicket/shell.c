@@ -1,6 +1,7 @@
 #define _GNU_SOURCE
 #include "shell.h"
 
+#include <errno.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -29,7 +30,9 @@ static int find_shell_function(void *is_found, int column_count, char **values, 
 // would write an error to the log of every other host.
 bool picket_detect_shell(sqlite3 *loader, const abi_routines *sqlite) {
     bool is_found = false;
-    sqlite->exec(loader, "PRAGMA function_list", find_shell_function, &is_found, NULL);
+    int code = sqlite->exec(loader, "PRAGMA function_list", find_shell_function, &is_found, NULL);
+    // .progress and .limit can fail that query.
+    is_found |= code != ABI_OK && strcmp(program_invocation_short_name, "sqlite3") == 0;
     if (is_found && !is_shell) {
         is_shell = true;
         setvbuf(stderr, error_line, _IOLBF, sizeof error_line - 1);

@@ -27,6 +27,19 @@ func TestRenamedShellStoresNothingAfterAFailedOpen(t *testing.T) {
 	}
 }
 
+// These settings of the connection that loads the extension fail the query that identifies the shell.
+func TestLimitedShellStoresNothingAfterAFailedOpen(t *testing.T) {
+	t.Parallel()
+	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
+	for _, limitCommand := range []string{".progress 1 --limit 100 --quiet", ".limit vdbe_op 100"} {
+		shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+		shell.Stdin = strings.NewReader(limitCommand + "\n.load " + extensionPath + "\n.open file:missing?mode=rw&vfs=picket\nPRAGMA user_version=1;\nSELECT 'stored';\n")
+		output, err := shell.Output()
+		require.Error(t, err, limitCommand)
+		require.NotContains(t, string(output), "stored", limitCommand)
+	}
+}
+
 func TestProgramWithTheShellsNameContinuesAfterAFailedOpen(t *testing.T) {
 	t.Parallel()
 	programPath := filepath.Join(t.TempDir(), "sqlite3")
