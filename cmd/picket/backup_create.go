@@ -39,7 +39,7 @@ func (f *backupFlags) bindCopier(command *cobra.Command, copier *backup.Copier, 
 		if err != nil {
 			return err
 		}
-		if copier.Archive, err = archive.OpenForWriting(command.Context(), objects, f.secret, clusterID); err != nil {
+		if copier.Archive, err = archive.OpenForWriting(command.Context(), objects, f.secret, clusterID, databases.FetchHistory); err != nil {
 			return fmt.Errorf("open %s: %w", arguments[0], err)
 		}
 		copier.Catalog = databases

@@ -16,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -42,6 +43,8 @@ type target struct {
 	name     string
 	position wire.Position
 	listTime time.Time
+	// history is that of the cluster after the listing.
+	history *placement.History
 }
 
 // PassResult is the outcome of the block pass of one database or snapshot.
@@ -55,6 +58,7 @@ type PassResult struct {
 	// The archive has the content at position, with every commit from before stateTime.
 	position  wire.Position
 	stateTime time.Time
+	history   placement.HistoryPosition
 }
 
 // MapInParallel returns the results of convert for all inputs, in their order.
@@ -92,6 +96,12 @@ func (c *Copier) listTargets(ctx context.Context) (targets []target, states []wi
 	if states, err = c.Catalog.ListLockStates(ctx); err != nil {
 		return nil, nil, err
 	}
+	history, err := c.Catalog.FetchHistory(ctx)
+	if err != nil {
+		return nil, nil, err
+	} else if err := c.Archive.CheckHistory(history); err != nil {
+		return nil, nil, err
+	}
 	isListed := map[string]bool{}
 	for _, state := range states {
 		if !state.Last.Exists {
@@ -99,13 +109,13 @@ func (c *Copier) listTargets(ctx context.Context) (targets []target, states []wi
 		}
 		series := c.Archive.GetSeries(state.Name)
 		if isListed[series.ID] = true; c.isSelected(state.Name) {
-			targets = append(targets, target{series, state.Name, state.Last, listTime})
+			targets = append(targets, target{series, state.Name, state.Last, listTime, history})
 		}
 	}
 	stored, err := c.Archive.ListSeries(ctx)
 	for _, series := range stored {
 		if !isListed[series.ID] {
-			targets = append(targets, target{series: series, listTime: listTime})
+			targets = append(targets, target{series: series, listTime: listTime, history: history})
 		}
 	}
 	return targets, states, err
@@ -115,7 +125,7 @@ func (c *Copier) isSelected(name string) bool { return strings.HasPrefix(name, c
 
 func (c *Copier) runPass(ctx context.Context, copied target) (result PassResult) {
 	for range maxPassAttemptCount {
-		result = PassResult{Name: copied.name, Upload: archive.Unchanged, position: copied.position, stateTime: copied.listTime}
+		result = PassResult{Name: copied.name, Upload: archive.Unchanged, position: copied.position, stateTime: copied.listTime, history: copied.history.GetPosition()}
 		if result.Err = c.attemptPass(ctx, copied, &result); !errors.Is(result.Err, archive.ErrConflict) && !errors.Is(result.Err, quorum.ErrPinLost) {
 			break
 		}
@@ -134,21 +144,41 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 	if hasState {
 		result.Name, result.previousTime = newest.Name, newest.Time
 	}
-	if result.Name == "" || hasState && newest.Position == copied.position && !c.ForcesBase {
+	if result.Name == "" || hasState && writer.IsCurrent(copied.position, copied.history) && !c.ForcesBase {
 		return nil
 	}
 	result.position, result.stateTime = wire.Position{}, time.Now()
-	err = c.Catalog.ScanBlocks(ctx, catalog.ParseLockName(result.Name), func(source volume.BlockScanner) (err error) {
+	err = c.Catalog.ScanBlocks(ctx, catalog.ParseLockName(result.Name), func(source volume.BlockScanner) error {
 		result.position = source.GetPosition()
-		result.Upload, err = writer.AddState(ctx, result.Name, source, c.ForcesBase)
+		state, err := c.Catalog.FetchLockState(ctx, result.Name)
+		if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+			return err
+		}
+		// An increment would keep the rows of the deleted database beyond the retention.
+		isNameReused := hasState && state.AbsentLSN > newest.Position.LSN
+		result.Upload, err = writer.AddState(ctx, result.Name, source, c.ForcesBase || isNameReused)
 		return err
 	})
 	switch isMissing := errors.Is(err, quorum.ErrNotFound); {
 	case isMissing && hasState:
-		result.Upload, err = writer.AddDeletion(ctx)
+		result.Upload, err = c.recordDeletion(ctx, writer)
 	case isMissing, copied.name == "" && errors.Is(err, wire.StatusDenied):
 		// A name that the certificate does not allow is absent from the list too, but is not deleted.
 		result.Name, err = "", nil
 	}
 	return err
+}
+
+func (c *Copier) recordDeletion(ctx context.Context, writer *archive.Writer) (archive.Upload, error) {
+	state, err := c.Catalog.FetchLockState(ctx, writer.Newest.Name)
+	if err == nil {
+		return archive.Upload{}, archive.ErrConflict // The name has been reused since the scan.
+	} else if !errors.Is(err, quorum.ErrNotFound) {
+		return archive.Upload{}, err
+	}
+	history, err := c.Catalog.FetchHistory(ctx)
+	if err != nil {
+		return archive.Upload{}, err
+	}
+	return writer.AddDeletion(ctx, state, history)
 }

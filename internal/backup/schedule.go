@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -16,6 +18,8 @@ const (
 	maxPassInterval       = 15 * time.Minute
 	// maxBackoffShift gives a failing database a pass every 160 s.
 	maxBackoffShift = 5
+	// idlePassInterval spaces the passes of an idle database, which only check the age of its base.
+	idlePassInterval = 24 * time.Hour
 )
 
 // schedule tracks which of a service's targets need a pass. It is safe for concurrent use.
@@ -35,13 +39,19 @@ type scheduleEntry struct {
 	target
 	// currentTime is a time up to which the archive has every commit.
 	currentTime time.Time
-	// passTime is the start of the latest pass, and passPosition is what the latest successful one has found.
+	// passTime is the start of the latest pass, and passPosition and passHistory are what the latest successful one has found.
 	passTime     time.Time
 	passPosition wire.Position
+	passHistory  placement.HistoryPosition
 	isRunning    bool
 	hasSucceeded bool
 	// failureCount is the number of passes since the latest that has succeeded.
 	failureCount int
+}
+
+func (e *scheduleEntry) isCurrent() bool {
+	return e.hasSucceeded && e.failureCount == 0 && e.position == e.passPosition &&
+		archive.IsLosslessSince(e.history, e.passHistory) && time.Since(e.passTime) < idlePassInterval
 }
 
 func (e *scheduleEntry) getInterval() time.Duration {
@@ -64,7 +74,7 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 		entries[listed.series.ID], entry.target = entry, listed
 		switch {
 		case entry.isRunning:
-		case entry.hasSucceeded && entry.failureCount == 0 && entry.position == entry.passPosition:
+		case entry.isCurrent():
 			entry.currentTime = listTime
 		case time.Since(entry.passTime) >= entry.getInterval():
 			dueEntries = append(dueEntries, entry)
@@ -97,6 +107,7 @@ func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 	entry.isRunning = false
 	if result.Err == nil {
 		entry.hasSucceeded, entry.failureCount, entry.currentTime, entry.passPosition = true, 0, result.stateTime, result.position
+		entry.passHistory = result.history
 		s.passCount++
 		s.copiedSize += result.Size
 		return

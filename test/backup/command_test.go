@@ -192,3 +192,22 @@ func TestNamesOutsideThePrefixOrTheCertificateAreNotDeleted(t *testing.T) {
 	s.expectStatuses(s.runBackup("create"), "blog/posts unchanged", "shop/orders unchanged")
 	s.expectError("read-only", "run", configFlag)
 }
+
+func TestReusedNameKeepsNoObjectOfTheDeletedDatabase(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("template", createTable, insertRows(100))
+	s.MustRunPicket("db", "clone", "template", "orders")
+	s.executeAndClose("orders", insertRows(1))
+	s.runBackup("create", "--prefix", "orders")
+	oldObjects := s.listObjects()
+	s.MustRunPicket("db", "delete", "orders")
+	s.MustRunPicket("db", "clone", "template", "orders")
+	s.runBackup("create", "--prefix", "orders")
+	s.runBackup("prune", "--retain", "0s")
+	for _, path := range oldObjects[1:] { // The first is the descriptor.
+		require.NoFileExists(t, path)
+	}
+	s.executeAndClose("orders", insertRows(1))
+	s.expectStatuses(s.runBackup("create", "--prefix", "orders"), "orders increment")
+}

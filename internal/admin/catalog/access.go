@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -24,6 +25,19 @@ func (c *Catalog) ScanBlocks(ctx context.Context, source Reference, scan func(vo
 func (c *Catalog) CheckReachable(ctx context.Context) error {
 	_, err := c.client.FetchMap(ctx)
 	return err
+}
+
+// FetchHistory asks a server for the cluster's history.
+func (c *Catalog) FetchHistory(ctx context.Context) (*placement.History, error) {
+	if err := c.CheckReachable(ctx); err != nil {
+		return nil, err
+	}
+	return c.client.GetHistory(), nil
+}
+
+// FetchLockState is quorum.Client.DescribeDatabase.
+func (c *Catalog) FetchLockState(ctx context.Context, lockName string) (wire.LockState, error) {
+	return c.client.DescribeDatabase(ctx, lockName)
 }
 
 // RunWithLease holds the lease of name, without creating a database, for the duration of action. The argument

@@ -31,6 +31,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 const (
@@ -59,6 +60,8 @@ type descriptor struct {
 	salt      string
 	// keyCheck is derived from the key, or empty without one.
 	keyCheck []byte
+	// rootTimelineID is the result of getRootTimelineID for the cluster.
+	rootTimelineID uint64
 }
 
 // CodeFields implements codec.Value.
@@ -67,6 +70,7 @@ func (d *descriptor) CodeFields(c *codec.Codec) {
 		codec.CodeString(c, &d.clusterID)
 		codec.CodeString(c, &d.salt)
 		codec.CodeBytes(c, &d.keyCheck)
+		codec.CodeInteger(c, &d.rootTimelineID)
 	})
 }
 
@@ -107,12 +111,16 @@ func readDescriptor(ctx context.Context, objects bucket.Bucket) (stored descript
 	return stored, err
 }
 
-// OpenForWriting is Open that creates a missing archive, and refuses that of another cluster.
-func OpenForWriting(ctx context.Context, objects bucket.Bucket, secret []byte, clusterID string) (*Archive, error) {
+// OpenForWriting is Open that creates a missing archive, and refuses that of another cluster ID. It calls fetchHistory only to create one.
+func OpenForWriting(ctx context.Context, objects bucket.Bucket, secret []byte, clusterID string, fetchHistory func(context.Context) (*placement.History, error)) (*Archive, error) {
 	opened, err := Open(ctx, objects, secret)
 	if errors.Is(err, errNoBackup) {
+		var history *placement.History
+		if history, err = fetchHistory(ctx); err != nil {
+			return nil, err
+		}
 		salt := rand.Text()
-		created := &descriptor{clusterID, salt, objectStore{secret: secret, salt: salt}.getKeyCheck()}
+		created := &descriptor{clusterID, salt, objectStore{secret: secret, salt: salt}.getKeyCheck(), getRootTimelineID(history)}
 		if err := (objectStore{objects: objects}).writeValue(ctx, descriptorKey, created); ignoreExisting(err) != nil {
 			return nil, err
 		}

@@ -71,7 +71,9 @@ type memorySource struct {
 
 func (m memorySource) GetPosition() wire.Position { return m.position }
 
-func (memorySource) GetHistoryPosition() (position placement.HistoryPosition) { return position }
+func (memorySource) GetHistory() *placement.History { return &placement.History{} }
+
+func fetchEmptyHistory(context.Context) (*placement.History, error) { return &placement.History{}, nil }
 
 func (m memorySource) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
 	return fileChecksums{bytes.NewReader(slices.Concat(m.content, make([]byte, blockSize)))}.ReadChecksums(ctx, firstBlock, checksums)
@@ -98,7 +100,7 @@ func newFixture(t *testing.T, secret []byte) *fixture {
 	f := &fixture{T: t, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)), contents: map[wire.Position][]byte{}}
 	objects, err := bucket.Open("file://" + f.directory)
 	require.NoError(t, err)
-	created, err := OpenForWriting(t.Context(), objects, secret, "cluster")
+	created, err := OpenForWriting(t.Context(), objects, secret, "cluster", fetchEmptyHistory)
 	require.NoError(t, err)
 	f.series = created.GetSeries(testName)
 	f.resizeDatabase(8 * blockSize)
@@ -147,7 +149,7 @@ func (f *fixture) addPoints(kinds string) {
 		}
 		writer, err := f.series.OpenWriter(f.Context())
 		require.NoError(f, err)
-		_, err = writer.AddDeletion(f.Context())
+		_, err = writer.AddDeletion(f.Context(), wire.LockState{Last: wire.Position{LSN: f.database.position.LSN}}, f.database.GetHistory())
 		require.NoError(f, err)
 	}
 }
@@ -320,7 +322,7 @@ func TestEveryDamagedObjectIsReported(t *testing.T) {
 				if require.NoError(t, os.RemoveAll(path)); damaged != nil {
 					require.NoError(t, os.WriteFile(path, damaged, 0o600))
 				}
-				_, verifyErr := OpenForWriting(t.Context(), f.series.archive.objects, secret, "cluster")
+				_, verifyErr := OpenForWriting(t.Context(), f.series.archive.objects, secret, "cluster", fetchEmptyHistory)
 				restoreErr := verifyErr
 				if key != descriptorKey {
 					verified, err := f.series.Verify(t.Context())
@@ -407,9 +409,9 @@ func TestOpenChecksTheKeyAndTheCluster(t *testing.T) {
 	require.ErrorContains(t, err, "needs --key-file")
 	_, err = Open(t.Context(), encrypted, testSecret[1:])
 	require.ErrorContains(t, err, "wrong key")
-	_, err = OpenForWriting(t.Context(), plain, testSecret, "cluster")
+	_, err = OpenForWriting(t.Context(), plain, testSecret, "cluster", fetchEmptyHistory)
 	require.ErrorContains(t, err, "not encrypted")
-	_, err = OpenForWriting(t.Context(), plain, nil, "other")
+	_, err = OpenForWriting(t.Context(), plain, nil, "other", fetchEmptyHistory)
 	require.ErrorContains(t, err, "another cluster")
 }
 

@@ -41,7 +41,7 @@ func TestFormatVersion1IsRestored(t *testing.T) {
 // FuzzDecodeObject takes its input as an object, as a frame with a valid checksum, and as the payload of a valid object.
 func FuzzDecodeObject(f *testing.F) {
 	for _, value := range []codec.Value{
-		&descriptor{"cluster", "salt", []byte{1}}, &index{[]uint64{1, 5}, []uint64{7, 8}}, &part{[]uint64{3}, make([]byte, blockSize)},
+		&descriptor{"cluster", "salt", []byte{1}, 2}, &index{[]uint64{1, 5}, []uint64{7, 8}}, &part{[]uint64{3}, make([]byte, blockSize)},
 		&Manifest{Name: testName, Position: wire.Position{Size: 1, Exists: true}, layers: []layer{{blockCount: 1, storedBlockCount: 1}}},
 	} {
 		payload := codec.AppendValue(nil, value)

@@ -52,14 +52,20 @@ func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix st
 	}
 	// oldest is the first point to retain: the one that a restore to cutoff takes.
 	var oldest, newest Point
-	oldestManifest := &Manifest{}
+	var usedLayers []layer
 	if len(points) > 0 {
-		oldest, newest = points[max(countPointsUntil(points, cutoff), 1)-1], points[len(points)-1]
-		if oldestManifest, err = s.ReadManifest(ctx, oldest); err != nil {
-			return nil, s.ignoreIfPruned(ctx, oldest, err)
-		} else if result.Name = oldestManifest.Name; !strings.HasPrefix(result.Name, prefix) {
+		points = points[max(countPointsUntil(points, cutoff), 1)-1:]
+		oldest, newest = points[0], points[len(points)-1]
+	}
+	// A stalled writer can have added oldest under the number of a pruned point, on whose layer its successor builds.
+	for _, point := range points[:min(len(points), 2)] {
+		manifest, err := s.ReadManifest(ctx, point)
+		if err != nil {
+			return nil, s.ignoreIfPruned(ctx, point, err)
+		} else if result.Name = manifest.Name; !strings.HasPrefix(result.Name, prefix) {
 			return nil, nil
 		}
+		usedLayers = append(usedLayers, manifest.layers...)
 	}
 	var oldestKeys []string
 	for _, name := range slices.Backward(pointNames) {
@@ -72,7 +78,7 @@ func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix st
 	for _, name := range layerNames {
 		id, isValid := parseLayerID(name)
 		isExpired := id.sequence <= oldest.sequence && !oldest.Time.After(cutoff) &&
-			!slices.ContainsFunc(oldestManifest.layers, func(used layer) bool { return used.layerID == id })
+			!slices.ContainsFunc(usedLayers, func(used layer) bool { return used.layerID == id })
 		isAbandoned := id.sequence > newest.sequence && time.Since(time.Unix(id.startTime, 0)) > abandonedLayerAge
 		if isValid && (isExpired || isAbandoned) {
 			keys = append(keys, s.getKey(layerDirectory, name))

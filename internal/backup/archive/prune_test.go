@@ -73,15 +73,20 @@ func TestPassBesideOtherPassesAndPrunes(t *testing.T) {
 }
 
 func TestPassThatStallsBeyondTheRetentionDamagesNoRetainedPoint(t *testing.T) {
-	for _, points := range []string{"", "bi"} {
-		interruptAtEachOperation(t, points, func(f *fixture, series Series) {
-			changeAndRunPass(f, series)
-			f.pruneUntil(time.Now())
-		}, func(f *fixture) error {
-			f.addPoints("bb")
-			f.pruneUntil(time.Now())
-			return nil
-		})
+	for _, points := range []string{"", "bi", "bid"} {
+		for _, competingPoints := range []string{"", "i", "b", "ii", "bb"} {
+			interruptAtEachOperation(t, points, func(f *fixture, series Series) {
+				changeAndRunPass(f, series)
+				// Without a competing point, the stalled one has not expired.
+				if competingPoints != "" {
+					f.pruneUntil(time.Now())
+				}
+			}, func(f *fixture) error {
+				f.addPoints(competingPoints)
+				f.pruneUntil(time.Now())
+				return nil
+			})
+		}
 	}
 }
 
@@ -136,4 +141,23 @@ func TestPruneDeletesOnlyOldLayersWithoutAPoint(t *testing.T) {
 	}
 	f.pruneUntil(time.Now())
 	require.Equal(t, []string{descriptorKey, recentKey}, f.listKeys())
+}
+
+// A prune with a short retention frees the sequence number of the stalled pass, and one with a long retention retains its point.
+func TestStalledPassMakesNoPruneDeleteALayerInUse(t *testing.T) {
+	f := newFixture(t, nil)
+	f.addPoints("b")
+	manifestKey := f.series.getManifestKey(f.listPoints()[0].sequence + 1)
+	var stallTime time.Time
+	changeAndRunPass(f, f.hookSeries(func(operation, key string) error {
+		if operation == "create" && key == manifestKey {
+			stallTime = time.Now()
+			f.addPoints("ii")
+			f.pruneUntil(time.Now())
+		}
+		return nil
+	}))
+	f.pruneUntil(stallTime)
+	_, err := f.restoreState(nil)
+	require.NoError(t, err)
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,7 +16,7 @@ import (
 const (
 	// passTimeout bounds the time between the first object of a layer and its manifest.
 	passTimeout = 24 * time.Hour
-	// maxBaseAge bounds the time for which a database that changes keeps its overwritten rows in a base.
+	// maxBaseAge bounds the time for which the newest point keeps overwritten rows in its layers.
 	maxBaseAge = 30 * 24 * time.Hour
 )
 
@@ -32,7 +33,7 @@ type ChecksumSource interface {
 type Source interface {
 	ChecksumSource
 	GetPosition() wire.Position
-	GetHistoryPosition() placement.HistoryPosition
+	GetHistory() *placement.History
 	// ReadBlocks stores the content of the ascending blocks consecutively in data.
 	ReadBlocks(ctx context.Context, blocks []uint64, data []byte) error
 }
@@ -76,8 +77,21 @@ func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
 	return w, nil
 }
 
-// AddDeletion records that the database of Newest no longer exists.
-func (w *Writer) AddDeletion(ctx context.Context) (Upload, error) {
+// IsCurrent reports whether a database at position needs no new point. One that has outlasted a loss needs one, so that its deletion can be recorded.
+func (w *Writer) IsCurrent(position wire.Position, history *placement.History) bool {
+	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) &&
+		(countStoredBlocks(w.Newest.layers) == countBlocks(w.Newest.layers) || !hasExpiredBase(w.Newest.layers))
+}
+
+func hasExpiredBase(layers []layer) bool {
+	return len(layers) == 0 || time.Since(time.Unix(layers[0].startTime, 0)) > maxBaseAge
+}
+
+// AddDeletion records the deletion of the database of Newest, or wraps ErrLost. state has no database, and was read before history.
+func (w *Writer) AddDeletion(ctx context.Context, state wire.LockState, history *placement.History) (Upload, error) {
+	if err := cmp.Or(w.series.archive.CheckHistory(history), w.Newest.checkDeletion(state, history)); err != nil {
+		return Upload{}, err
+	}
 	return Upload{Kind: "deleted"}, w.commitPoint(ctx, w.newManifest(w.Newest.Name, wire.Position{}))
 }
 
@@ -86,8 +100,12 @@ func (w *Writer) AddDeletion(ctx context.Context) (Upload, error) {
 func (w *Writer) AddState(ctx context.Context, name string, source Source, forcesBase bool) (Upload, error) {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
+	history := source.GetHistory()
+	if err := w.series.archive.CheckHistory(history); err != nil {
+		return Upload{}, err
+	}
 	manifest := w.newManifest(name, source.GetPosition())
-	manifest.history = source.GetHistoryPosition()
+	manifest.history = history.GetPosition()
 	if w.Newest != nil && w.Newest.Position.Exists && !forcesBase {
 		if upload, err := w.addIncrement(ctx, manifest, source); !errors.Is(err, errNeedsBase) && !errors.Is(err, ErrDamaged) {
 			return upload, err
@@ -106,7 +124,7 @@ var errNeedsBase = errors.New("the state needs a new base")
 // addIncrement is exact for any parent, also one from another history or an earlier database
 // of the name, because it compares every block. The rules for a new base only bound costs and ages.
 func (w *Writer) addIncrement(ctx context.Context, manifest *Manifest, source Source) (Upload, error) {
-	if manifest.Position == w.Newest.Position {
+	if w.IsCurrent(manifest.Position, source.GetHistory()) {
 		return Unchanged, nil
 	}
 	parent := selectParent(w.Newest.layers)
@@ -114,9 +132,9 @@ func (w *Writer) addIncrement(ctx context.Context, manifest *Manifest, source So
 	switch blockCount := placement.CountBlocks(manifest.Position.Size); {
 	case err != nil:
 		return Upload{}, err
-	case w.Newest.hasContent(manifest.Position.Size, changes.stateDigest):
+	case w.Newest.hasContent(manifest.Position.Size, changes.stateDigest) && manifest.Position.LSN >= w.Newest.Position.LSN && w.IsCurrent(w.Newest.Position, source.GetHistory()):
 		return Unchanged, nil
-	case manifest.Position.LSN <= w.Newest.Position.LSN, len(parent) == 0, time.Since(time.Unix(parent[0].startTime, 0)) > maxBaseAge,
+	case manifest.Position.LSN <= w.Newest.Position.LSN && manifest.Position != w.Newest.Position, hasExpiredBase(parent),
 		changes.count > blockCount/2, countStoredBlocks(parent)+changes.count > 2*blockCount:
 		return Upload{}, errNeedsBase
 	}

@@ -33,7 +33,11 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 			address := cluster.LogAddress{Name: name, Group: groups[len(groups)-1]}
 			collector := c.cluster.ProbeMembers(view, address)
 			err := collector.AwaitSuccesses(ctx, view.GetLogGroup(address).CountMajority())
-			merged = mergeGroupState(merged, lease.MergeStates(lease.ListStates(collector.Successes)), address.Group)
+			states := lease.ListStates(collector.Successes)
+			merged = mergeGroupState(merged, lease.MergeStates(states), address.Group)
+			for _, state := range states {
+				merged.Floors = wire.MergeFloors(merged.Floors, state.Floors)
+			}
 			if err != nil || slices.Contains(groups, merged.Last.Next) {
 				return err
 			}

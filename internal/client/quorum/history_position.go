@@ -2,7 +2,8 @@ package quorum
 
 import "github.com/pumice-fleetworks/picket/internal/protocol/placement"
 
-// GetHistoryPosition returns the latest one that the client knows.
-func (r *Reader) GetHistoryPosition() placement.HistoryPosition {
-	return r.client.GetView().Tracker.GetHistory().GetPosition()
-}
+// GetHistory returns the latest one that the client knows. It must have a map.
+func (c *Client) GetHistory() *placement.History { return c.cluster.GetView().Tracker.GetHistory() }
+
+// GetHistory returns the latest one that the client knows.
+func (r *Reader) GetHistory() *placement.History { return r.client.GetView().Tracker.GetHistory() }

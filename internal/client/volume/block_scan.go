@@ -134,7 +134,7 @@ func (s BlockScanner) GetPosition() wire.Position {
 	return head
 }
 
-// GetHistoryPosition returns the latest one that the process knows.
-func (s BlockScanner) GetHistoryPosition() placement.HistoryPosition {
-	return s.follower.GetHistoryPosition()
+// GetHistory returns the latest one that the process knows.
+func (s BlockScanner) GetHistory() *placement.History {
+	return s.follower.GetHistory()
 }

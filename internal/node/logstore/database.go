@@ -26,6 +26,8 @@ type Database struct {
 	checkpoint wire.Checkpoint
 	// requiredLSN is above the checkpoint, or 0.
 	requiredLSN uint64
+	// absentLSN is wire.LockState.AbsentLSN.
+	absentLSN uint64
 	// stateLocation is zero until the lock object is stored.
 	stateLocation wal.Location
 	// records are above the checkpoint, in LSN order.
@@ -60,7 +62,7 @@ func (d *Database) GetState() (lock wire.Lock, checkpoint wire.Checkpoint, last 
 func (d *Database) GetLockState() wire.LockState {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	state := wire.LockState{Name: d.name, Lock: d.lock, Checkpoint: d.checkpoint, Last: d.checkpoint.Position, LastEpoch: math.MaxUint64, RequiredLSN: d.requiredLSN}
+	state := wire.LockState{Name: d.name, Lock: d.lock, Checkpoint: d.checkpoint, Last: d.checkpoint.Position, LastEpoch: math.MaxUint64, RequiredLSN: d.requiredLSN, AbsentLSN: d.absentLSN}
 	if len(d.records) > 0 {
 		last := d.records[len(d.records)-1].getHeader()
 		state.Last, state.LastEpoch = last.Record.Position, last.Epoch
@@ -166,6 +168,9 @@ func (d *Database) applyStateLocked(lock wire.Lock, checkpoint wire.Checkpoint, 
 	// Release 0.2.0 has stored origins of any size, with which no list of the group's locks fits in a message.
 	checkpoint.Origin = checkpoint.Origin[:min(len(checkpoint.Origin), wire.MaxNameSize)]
 	d.lock, d.checkpoint, d.requiredLSN = lock, checkpoint, requiredLSN
+	if !checkpoint.Exists {
+		d.absentLSN = checkpoint.LSN
+	}
 	replaceLocation(&d.stateLocation, location, free)
 	d.trimRecordsLocked(checkpoint.LSN, free)
 }

@@ -31,7 +31,7 @@ func MergeLocks(left, right wire.Lock) wire.Lock {
 func MergeStates(left, right wire.LockState) wire.LockState {
 	left.Name = cmp.Or(left.Name, right.Name)
 	left.Lock = MergeLocks(left.Lock, right.Lock)
-	left.RemainingLease = max(left.RemainingLease, right.RemainingLease)
+	left.RemainingLease, left.AbsentLSN = max(left.RemainingLease, right.RemainingLease), max(left.AbsentLSN, right.AbsentLSN)
 	if left.Lock.IsReleased {
 		left.RemainingLease = 0
 	}

@@ -67,6 +67,9 @@ type LockState struct {
 	RemainingUnknownLease time.Duration
 	// RequiredLSN is an LSN above Checkpoint that a recovery has found to be committed, or 0. A log that ends below it is damaged.
 	RequiredLSN uint64
+	// AbsentLSN is that of the latest checkpoint without a database that this process of the member has stored or replayed, or 0.
+	// The database at any lower LSN has been deleted. No protocol decision depends on it.
+	AbsentLSN uint64
 }
 
 // CodeFields implements codec.Value.
@@ -83,6 +86,7 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 		l.Reservation.CodeFields(c)
 		codec.CodeInteger(c, &l.RemainingUnknownLease)
 		codec.CodeInteger(c, &l.RequiredLSN)
+		codec.CodeInteger(c, &l.AbsentLSN)
 	}
 }
 
