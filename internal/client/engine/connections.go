@@ -44,7 +44,7 @@ func (d *Database) addConnection(f *file) error {
 		s.filesByHolder = append(s.filesByHolder, nil)
 		d.state.Locks.HolderCount.Store(uint32(holder + 1))
 	}
-	s.filesByHolder[holder] = f
+	s.filesByHolder[holder], f.waiter.holder = f, uint32(holder)
 	f.state.Holder, f.state.Generation, f.state.IsReader = uint32(holder), d.getGeneration(), d.isReader
 	f.state.Claims.ReadMark.Store(engineabi.NoReadMark)
 	return nil

@@ -54,6 +54,7 @@ type Database struct {
 
 	state       engineabi.DatabaseState
 	connections connectionSet
+	lockQueue   lockQueue
 	// versions has the blocks that commits have replaced, for the older snapshots of connections in WAL mode.
 	versions *pagestore.Versions
 }

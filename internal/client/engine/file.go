@@ -50,6 +50,7 @@ type file struct {
 	queue       []byte              // Call.Queue of the running call.
 	queueError  error               // See applyQueue.
 	prefetcher  btree.Prefetcher
+	waiter      lockWaiter
 	readState
 	// isCacheStale lasts until SQLite has read the change counter.
 	isCacheStale bool

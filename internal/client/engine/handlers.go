@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
@@ -96,6 +97,19 @@ var handlers = [engineabi.OperationCount]handler{
 	engineabi.OpReportScan: {errorCode: engineabi.SQLiteIOErr, serve: func(s *Session, c Call) error {
 		blocks := unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(c.Payload))), len(c.Payload)/4)
 		c.Result = int64(s.files.getValue(c.Handle).database.reportPrefetchedReads(blocks))
+		return nil
+	}},
+	// Nor do these two, which leave NeedsEngine unchanged.
+	engineabi.OpWaitForLock: {errorCode: engineabi.SQLiteIOErrLock, serve: func(s *Session, c Call) error {
+		f := s.files.findValue(c.Handle)
+		if f == nil {
+			return errUnknownHandle
+		}
+		f.waitForLock(c.Argument, time.Duration(c.Offset)*time.Microsecond)
+		return nil
+	}},
+	engineabi.OpPassLock: {errorCode: engineabi.SQLiteIOErrLock, serve: func(s *Session, c Call) error {
+		s.files.getValue(c.Handle).passLock()
 		return nil
 	}},
 	engineabi.OpRunPragma: handleFile(engineabi.SQLiteError, func(f *file, c Call) error {

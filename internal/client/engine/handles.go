@@ -1,10 +1,13 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 )
+
+var errUnknownHandle = errors.New("no open file has the handle")
 
 // handleTable gives the glue an integer for a Go pointer. Every call makes a lookup, which
 // takes two loads here, and a hash and a search in a trie with cgo.Handle.
@@ -31,6 +34,16 @@ func (t *handleTable[T]) addValue(value *T) (handle uint32) {
 }
 
 func (t *handleTable[T]) getValue(handle uint32) *T { return (*t.values.Load())[handle] }
+
+// findValue is getValue for a handle that may have been removed. The result may be nil.
+func (t *handleTable[T]) findValue(handle uint32) *T {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if values := t.values.Load(); values != nil && int(handle) < len(*values) {
+		return (*values)[handle]
+	}
+	return nil
+}
 
 func (t *handleTable[T]) removeValue(handle uint32) {
 	t.mutex.Lock()

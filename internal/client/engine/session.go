@@ -93,7 +93,7 @@ func convertError(f *file, defaultCode int, err error) Reply {
 		return Reply{}
 	}
 	switch failedOpen, isOpenError := errors.AsType[openError](err); {
-	case isOpenError && errors.Is(failedOpen.error, errRoleUnknown):
+	case isOpenError && errors.Is(failedOpen.error, errRoleUnknown), errors.Is(err, errUnknownHandle):
 		return Reply{Code: engineabi.SQLiteNotFound}
 	case isOpenError:
 		return Reply{GetOpenResultCode(failedOpen.error), failedOpen.error}

@@ -85,8 +85,12 @@ const (
 	OpEndTransaction
 	OpReportReads
 	// OpReportScan takes an array like ReadHistory.PrefetchedBlocks, and returns the next DeferredCount.
-	// It is the only call that may overlap other calls of its file.
+	// It may overlap other calls of its file.
 	OpReportScan
+	// OpWaitForLock sleeps for Offset microseconds, or until the lock level in Argument is granted. The write lock of WAL mode
+	// counts as SQLiteLockReserved. It may overlap other calls too, and answers SQLiteNotFound for a closed file.
+	OpWaitForLock
+	OpPassLock
 	// OpRunPragma replaces the name in the payload with the answer. Both end in a NUL.
 	OpRunPragma
 	// OpReportJournalOff answers SQLiteWarning.

@@ -100,7 +100,7 @@ func listDeclarations(t *testing.T) (declarations []types.Object) {
 	t.Helper()
 	fileSet := token.NewFileSet()
 	var files []*ast.File
-	for _, path := range []string{"sqlite.go", "call.go", "state.go"} {
+	for _, path := range []string{"sqlite.go", "call.go", "locks.go", "state.go"} {
 		file, err := parser.ParseFile(fileSet, path, nil, 0)
 		require.NoError(t, err)
 		files = append(files, file)
@@ -122,7 +122,9 @@ func TestHeaderIsCurrent(t *testing.T) {
 		name := strings.ToUpper(convertToSnakeCase(declaration.Name()))
 		switch constant, isConstant := declaration.(*types.Const); {
 		case !isConstant:
-			structures.convertType(declaration.Type())
+			if _, isType := declaration.(*types.TypeName); isType {
+				structures.convertType(declaration.Type())
+			}
 		case strings.HasPrefix(name, "ABI_"):
 			fmt.Fprintf(&assertions, "_Static_assert(%s == %s, \"expected the value in Go\");\n", name, constant.Val())
 		default:

@@ -10,10 +10,6 @@ const (
 	BlockSize = 4096
 	// BlockClassCount is the number of classes of blocks. The class of a block is its index modulo this.
 	BlockClassCount = 512
-	// MaxHolderCount limits the connections to one database.
-	MaxHolderCount = 1 << 15
-	// HolderUnit separates the holder from the level in a lock word.
-	HolderUnit = 8
 )
 
 // The parts of DatabaseState.Status. The bits from StatusGenerationUnit on count the commits with an unknown outcome.
@@ -41,6 +37,7 @@ type DatabaseState struct {
 	ClassCommitNumbers [BlockClassCount]atomic.Uint64
 
 	Locks LockTable
+	Queue LockQueue
 }
 
 // Snapshot is a committed state of a database in WAL mode.
@@ -53,19 +50,6 @@ type Snapshot struct {
 	FrameCount uint32
 	// PageSize is that of the frames, if there are any.
 	PageSize uint32
-}
-
-// LockTable has SQLite's locks among the connections to a database. Each lock names its holder, by
-// FileState.Holder, so the engine can release the locks of a connection that has ended at any instruction.
-type LockTable struct {
-	// Writer is 0, or Holder*HolderUnit plus the level of the one connection above SQLiteLockShared.
-	Writer atomic.Uint32
-	// WALWriter is the lock on WriteSlot. It has the same format, with SQLiteLockReserved.
-	WALWriter atomic.Uint32
-	// HolderCount exceeds every Holder. Only the engine writes it.
-	HolderCount atomic.Uint32
-	// Readers has the bit of each connection at SQLiteLockShared or above.
-	Readers [MaxHolderCount / 64]atomic.Uint64
 }
 
 // The values of Claims.ReadMark that are no frame count.

@@ -53,18 +53,20 @@ enum {
     OP_END_TRANSACTION = 28,
     OP_REPORT_READS = 29,
     OP_REPORT_SCAN = 30,
-    OP_RUN_PRAGMA = 31,
-    OP_REPORT_JOURNAL_OFF = 32,
-    OP_OPEN_WAL = 33,
-    OP_CLOSE_WAL = 34,
-    OP_READ_WAL = 35,
-    OP_COUNT_FRAMES = 36,
-    OP_WRITE_WAL = 37,
-    OP_REFUSE_WAL_WRITE = 38,
-    OP_REFUSE_SAVED_SNAPSHOT = 39,
-    OP_LOCK_INDEX = 40,
-    OP_UNLOCK_INDEX = 41,
-    OPERATION_COUNT = 42,
+    OP_WAIT_FOR_LOCK = 31,
+    OP_PASS_LOCK = 32,
+    OP_RUN_PRAGMA = 33,
+    OP_REPORT_JOURNAL_OFF = 34,
+    OP_OPEN_WAL = 35,
+    OP_CLOSE_WAL = 36,
+    OP_READ_WAL = 37,
+    OP_COUNT_FRAMES = 38,
+    OP_WRITE_WAL = 39,
+    OP_REFUSE_WAL_WRITE = 40,
+    OP_REFUSE_SAVED_SNAPSHOT = 41,
+    OP_LOCK_INDEX = 42,
+    OP_UNLOCK_INDEX = 43,
+    OPERATION_COUNT = 44,
     OPEN_CREATES = 1,
     OPEN_READ_ONLY = 2,
     OPEN_AS_MAIN = 4,
@@ -78,10 +80,11 @@ enum {
     UNKNOWN_SIZE_LIMIT = -1,
     TEXT_CAPACITY = 4096,
     PRAGMA_CAPACITY = 16384,
-    BLOCK_SIZE = 4096,
-    BLOCK_CLASS_COUNT = 512,
     MAX_HOLDER_COUNT = 32768,
     HOLDER_UNIT = 8,
+    HOLDERS_PER_WORD = 64,
+    BLOCK_SIZE = 4096,
+    BLOCK_CLASS_COUNT = 512,
     STATUS_FAILED = 1,
     STATUS_UNSETTLED = 2,
     STATUS_HANDOVER = 4,
@@ -140,20 +143,27 @@ typedef struct {
 _Static_assert(sizeof(picket_queued_write) == 24, "expected the size in Go");
 
 typedef struct {
-    uint64_t commit_number;
-    int64_t size;
-    uint32_t frame_count;
-    uint32_t page_size;
-} picket_snapshot;
-_Static_assert(sizeof(picket_snapshot) == 24, "expected the size in Go");
-
-typedef struct {
     uint32_t writer;
     uint32_t wal_writer;
     uint32_t holder_count;
     uint64_t readers[512];
 } picket_lock_table;
 _Static_assert(sizeof(picket_lock_table) == 4112, "expected the size in Go");
+
+typedef struct {
+    uint32_t length;
+    uint32_t next_writer;
+    uint64_t granted_readers[512];
+} picket_lock_queue;
+_Static_assert(sizeof(picket_lock_queue) == 4104, "expected the size in Go");
+
+typedef struct {
+    uint64_t commit_number;
+    int64_t size;
+    uint32_t frame_count;
+    uint32_t page_size;
+} picket_snapshot;
+_Static_assert(sizeof(picket_snapshot) == 24, "expected the size in Go");
 
 typedef struct {
     uint32_t status;
@@ -164,8 +174,9 @@ typedef struct {
     picket_snapshot heads[2];
     uint64_t class_commit_numbers[512];
     picket_lock_table locks;
+    picket_lock_queue queue;
 } picket_database_state;
-_Static_assert(sizeof(picket_database_state) == 8280, "expected the size in Go");
+_Static_assert(sizeof(picket_database_state) == 12384, "expected the size in Go");
 
 typedef struct {
     uint64_t commit_number;

@@ -205,14 +205,20 @@ picket_file *picket_find_file(picket_key_kind kind, uint64_t key,
 // local_guard.c
 int picket_guard_local_files(picket_file *file);
 
+// lock_table.c
+int picket_reserve_lock(picket_file *file, uint32_t *lock_word);
+int picket_hold_level(picket_file *file, int level);
+void picket_release_lock(picket_file *file, uint32_t *lock_word);
+void picket_set_held_level(picket_file *file, int level);
+int picket_refuse_lock(const picket_file *file, int level);
+bool picket_wait_for_lock(picket_vfs *vfs, int microseconds);
+
 // locks.c
 int picket_lock_database(abi_file *file, int level);
 int picket_unlock_database(abi_file *file, int level);
 int picket_check_reserved_lock(abi_file *file, int *is_reserved);
 int picket_start_transaction(picket_file *file);
 int picket_check_handover(picket_file *file);
-int picket_reserve_lock(picket_file *file, uint32_t *lock_word);
-int picket_hold_level(picket_file *file, int level);
 void picket_release_unused_levels(picket_file *file);
 
 // wal_locks.c

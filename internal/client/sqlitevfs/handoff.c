@@ -101,6 +101,9 @@ void picket_run_request(picket_request *request, bool has_successor) {
     request->state = REQUEST_PENDING;
     if (picket_are_calls_direct()) {
         picketServeRequest(request);
+    } else if (request->message.operation == OP_WAIT_FOR_LOCK) {
+        submit_request(request);
+        wait_for_completion(request, 0);
     } else {
         hand_off_request(request, has_successor);
     }

@@ -110,6 +110,11 @@ func (p *workerPool) runWorker(r *request) {
 
 // serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
 func (p *workerPool) serveRequest(r *request) *request {
+	if r.message.operation == C.OP_WAIT_FOR_LOCK { // A sleep is no load that should end the spinning of others.
+		r.serveCall()
+		r.wakeCaller()
+		return nil
+	}
 	p.busyCount.Add(1)
 	r.serveCall()
 	shouldPoll := p.busyCount.Add(-1) == 0 && bool(r.is_chained) && p.isPolled.CompareAndSwap(0, 1)

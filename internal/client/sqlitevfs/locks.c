@@ -1,98 +1,14 @@
-// The xLock and xUnlock: SQLite's locks among the connections to one database, in its
-// picket_lock_table.
+// The xLock and the xUnlock, which start and end the transactions of the rollback modes.
 #include <stddef.h>
 #include <sys/param.h>
 
 #include "glue.h"
 #include "serialize.h"
 
-enum { WORD_BIT_COUNT = 64 };
-
-static uint32_t encode_lock(const picket_file *file, int level) {
-    return file->state->holder * HOLDER_UNIT + level;
-}
-
-int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
-    uint32_t reserved = encode_lock(file, ABI_LOCK_RESERVED);
-    return COMPARE_AND_SWAP(*lock_word, &(uint32_t){0}, reserved) ? ABI_OK : ABI_BUSY;
-}
-
-static uint64_t *get_reader_word(const picket_file *file) {
-    return &file->shared->locks.readers[file->state->holder / WORD_BIT_COUNT];
-}
-
-static uint64_t get_reader_bit(const picket_file *file) {
-    return UINT64_C(1) << file->state->holder % WORD_BIT_COUNT;
-}
-
-static bool has_other_readers(const picket_file *file) {
-    picket_lock_table *locks = &file->shared->locks;
-    for (uint32_t index = 0; index * WORD_BIT_COUNT < LOAD(locks->holder_count); index++) {
-        uint64_t *word = &locks->readers[index];
-        if (LOAD(*word) != (word == get_reader_word(file) ? get_reader_bit(file) : 0)) {
-            return true;
-        }
-    }
-    return false;
-}
-
-static bool has_pending_writer(const picket_file *file) {
-    return LOAD(file->shared->locks.writer) % HOLDER_UNIT >= ABI_LOCK_PENDING;
-}
-
-// Any level above ABI_LOCK_SHARED requires that file has reserved the writer's lock word.
-static void set_held_level(picket_file *file, int level) {
-    if (level > ABI_LOCK_SHARED || file->held_level > ABI_LOCK_SHARED) {
-        STORE(file->shared->locks.writer, level > ABI_LOCK_SHARED ? encode_lock(file, level) : 0);
-    }
-    if (level == ABI_LOCK_NONE) {
-        __atomic_fetch_and(get_reader_word(file), ~get_reader_bit(file), __ATOMIC_SEQ_CST);
-    } else if (file->held_level == ABI_LOCK_NONE) {
-        __atomic_fetch_or(get_reader_word(file), get_reader_bit(file), __ATOMIC_SEQ_CST);
-    }
-    file->held_level = level;
-}
-
-// A reader and a writer each announce their lock before they check for the other. The first checks
-// only keep a request that cannot succeed from disturbing others.
-static int hold_shared_level(picket_file *file) {
-    if (!has_pending_writer(file)) {
-        set_held_level(file, ABI_LOCK_SHARED);
-        if (!has_pending_writer(file)) {
-            return ABI_OK;
-        }
-        set_held_level(file, ABI_LOCK_NONE);
-    }
-    return ABI_BUSY;
-}
-
-// A level above ABI_LOCK_SHARED requires that one. A writer whose request for ABI_LOCK_EXCLUSIVE
-// fails keeps ABI_LOCK_PENDING.
-int picket_hold_level(picket_file *file, int level) {
-    if (level <= file->held_level) {
-        return ABI_OK;
-    }
-    if (level == ABI_LOCK_SHARED) {
-        return hold_shared_level(file);
-    }
-    int previous_level = file->held_level;
-    if (previous_level <= ABI_LOCK_SHARED &&
-        ((level > ABI_LOCK_RESERVED && has_other_readers(file)) ||
-         picket_reserve_lock(file, &file->shared->locks.writer) != ABI_OK)) {
-        return ABI_BUSY;
-    }
-    set_held_level(file, level);
-    if (level == ABI_LOCK_RESERVED || !has_other_readers(file)) {
-        return ABI_OK;
-    }
-    set_held_level(file, previous_level <= ABI_LOCK_SHARED ? previous_level : ABI_LOCK_PENDING);
-    return ABI_BUSY;
-}
-
 // Releases what exclusive mode has kept, once that mode has ended.
 void picket_release_unused_levels(picket_file *file) {
     if (!file->is_exclusive && file->held_level > file->state->claims.level) {
-        set_held_level(file, file->state->claims.level);
+        picket_set_held_level(file, file->state->claims.level);
     }
 }
 
@@ -145,7 +61,7 @@ static int raise_level(picket_file *file, int level) {
     }
     if (code != ABI_OK) {
         STORE(file->state->claims.level, previous_level);
-        set_held_level(file, previous_held_level);
+        picket_set_held_level(file, previous_held_level);
     }
     return code;
 }

@@ -100,7 +100,9 @@ static int get_randomness(abi_vfs *base, int size, char *output) {
 }
 
 static int sleep_thread(abi_vfs *base, int microseconds) {
-    return get_local(base)->xSleep(get_local(base), microseconds);
+    return picket_wait_for_lock(LOAD(((picket_vfs *)base)->current), microseconds)
+               ? microseconds
+               : get_local(base)->xSleep(get_local(base), microseconds);
 }
 
 static int get_julian_day(abi_vfs *base, double *day) {

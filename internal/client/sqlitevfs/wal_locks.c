@@ -95,7 +95,7 @@ static int unlock_writer(picket_file *file) {
                          .offset = picket_get_indexed_frame_count(&file->wal->index));
     }
     picket_hide_indexed_frames(&file->wal->index);
-    STORE(file->shared->locks.wal_writer, 0);
+    picket_release_lock(file, &file->shared->locks.wal_writer);
     if (!picket_is_checkpointing(file)) {
         picket_release_unused_levels(file);
     }
@@ -118,6 +118,7 @@ static int lock_writer(picket_file *file) {
         (file->state->snapshot.commit_number != LOAD(file->shared->commit_number) ||
          picket_has_divergent_index(file))) {
         (void)unlock_writer(file);
+        (void)picket_refuse_lock(file, ABI_LOCK_RESERVED);
         code = ABI_BUSY_SNAPSHOT;
     }
     return code;

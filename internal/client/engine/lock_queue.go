@@ -1,0 +1,161 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+)
+
+const (
+	// grantTimeout ends a grant whose connection has released no lock since, because its statement may have failed before it took one.
+	grantTimeout = 10 * time.Millisecond
+	// SQLite's busy handler starts with firstBusyDelay, and its longest delay is maxBusyDelay.
+	firstBusyDelay, maxBusyDelay = time.Millisecond, 100 * time.Millisecond
+)
+
+// lockQueue orders the connections that sleep in SQLite's busy handler. The mutex of the connectionSet guards it.
+//
+// A grant wakes a connection, and makes the glue refuse conflicting locks to the others. The connection then takes its lock
+// as usual, so mutual exclusion never depends on the queue. SQLite still decides when a wait has timed out. See journal/lock-queue.md.
+type lockQueue struct {
+	// waiters ascend by arrivalTime.
+	waiters, grantees []*lockWaiter
+	// expiryTimer is nil until the first grant.
+	expiryTimer *time.Timer
+}
+
+// lockWaiter is a connection's wait for a lock, which spans the calls of the busy handler for one statement.
+type lockWaiter struct {
+	holder uint32
+	// level is SQLiteLockShared, SQLiteLockReserved for the write lock of either journal mode, or SQLiteLockExclusive.
+	level                            int32
+	arrivalTime, grantTime, wakeTime time.Time
+	// unusedDelay is what grants have cut off earlier sleeps. SQLite has counted that toward busy_timeout, so the next sleep adds it.
+	unusedDelay time.Duration
+	// granted is nil unless a call is waiting.
+	granted chan struct{}
+}
+
+// waitForLock replaces a sleep for delay that follows the refusal of level. It returns sooner once f can have that lock.
+// It may overlap other calls of f, even the close, because the glue only guesses for which file SQLite sleeps.
+func (f *file) waitForLock(level int32, delay time.Duration) {
+	d, w := f.database, &f.waiter
+	granted, deadline := d.addWaiter(w, level, delay)
+	select {
+	case <-granted:
+	case <-time.After(time.Until(deadline)):
+	}
+	if granted != nil {
+		d.removeWaiter(w, deadline)
+	}
+}
+
+// addWaiter returns a nil channel if another call is waiting for w.
+func (d *Database) addWaiter(w *lockWaiter, level int32, delay time.Duration) (granted <-chan struct{}, deadline time.Time) {
+	d.connections.mutex.Lock()
+	defer d.connections.mutex.Unlock()
+	queue, now := &d.lockQueue, time.Now()
+	if w.granted != nil {
+		return nil, now.Add(delay)
+	}
+	if isFirstSleep := delay <= firstBusyDelay || now.Sub(w.wakeTime) > maxBusyDelay; isFirstSleep {
+		w.arrivalTime, w.unusedDelay, w.level = now, 0, level
+	}
+	// In a rollback mode a writer repeats its shared lock, which can be refused too.
+	if level != engineabi.SQLiteLockShared || w.level != engineabi.SQLiteLockReserved {
+		w.level = level
+	}
+	w.granted = make(chan struct{})
+	index := sort.Search(len(queue.waiters), func(index int) bool { return queue.waiters[index].arrivalTime.After(w.arrivalTime) })
+	queue.waiters = slices.Insert(queue.waiters, index, w)
+	d.grantLocksLocked(w)
+	return w.granted, now.Add(delay + w.unusedDelay)
+}
+
+func (d *Database) removeWaiter(w *lockWaiter, deadline time.Time) {
+	d.connections.mutex.Lock()
+	defer d.connections.mutex.Unlock()
+	w.granted, w.wakeTime = nil, time.Now()
+	w.unusedDelay = max(deadline.Sub(w.wakeTime), 0)
+	if index := slices.Index(d.lockQueue.waiters, w); index >= 0 {
+		d.lockQueue.waiters = slices.Delete(d.lockQueue.waiters, index, index+1)
+		d.grantLocksLocked(nil)
+	}
+}
+
+// passLock follows the release of a lock of f.
+func (f *file) passLock() {
+	f.database.connections.mutex.Lock()
+	defer f.database.connections.mutex.Unlock()
+	f.database.grantLocksLocked(&f.waiter)
+}
+
+func (d *Database) expireGrants() {
+	defer panics.Recover(func(err error) { d.setFailure(fmt.Errorf("%w: %w", quorum.ErrFailed, err)) })
+	d.connections.mutex.Lock()
+	defer d.connections.mutex.Unlock()
+	d.grantLocksLocked(nil)
+}
+
+// grantLocksLocked ends the grant of finished, which may be nil, and those that have expired. It then wakes each waiter whose lock is available.
+func (d *Database) grantLocksLocked(finished *lockWaiter) {
+	queue, shared, now := &d.lockQueue, &d.state.Queue, time.Now()
+	queue.grantees = slices.DeleteFunc(queue.grantees, func(w *lockWaiter) bool {
+		hasEnded := w == finished || now.Sub(w.grantTime) >= grantTimeout
+		if hasEnded {
+			shared.GrantedReaders.RemoveHolder(w.holder)
+		}
+		return hasEnded
+	})
+	// This precedes the reads of the locks, and the glue reads it after a release. So one of the two sees the other.
+	shared.Length.Store(uint32(len(queue.waiters) + len(queue.grantees)))
+	nextWriter := cmp.Or(findFirstWriter(queue.grantees), findFirstWriter(queue.waiters))
+	if nextWriter == nil {
+		shared.NextWriter.Store(0)
+	} else {
+		shared.NextWriter.Store(engineabi.EncodeReservedLock(nextWriter.holder))
+	}
+	queue.waiters = slices.DeleteFunc(queue.waiters, func(w *lockWaiter) bool {
+		if w.level == engineabi.SQLiteLockReserved && w != nextWriter || !d.isLockAvailable(w) {
+			return false
+		}
+		if w.level == engineabi.SQLiteLockShared {
+			shared.GrantedReaders.AddHolder(w.holder)
+		}
+		w.grantTime, queue.grantees = now, append(queue.grantees, w)
+		close(w.granted)
+		return true
+	})
+	if len(queue.grantees) > 0 {
+		if queue.expiryTimer == nil {
+			queue.expiryTimer = time.AfterFunc(grantTimeout, d.expireGrants)
+		}
+		queue.expiryTimer.Reset(grantTimeout - now.Sub(queue.grantees[0].grantTime))
+	}
+}
+
+func findFirstWriter(waiters []*lockWaiter) *lockWaiter {
+	for _, w := range waiters {
+		if w.level == engineabi.SQLiteLockReserved {
+			return w
+		}
+	}
+	return nil
+}
+
+func (d *Database) isLockAvailable(w *lockWaiter) bool {
+	switch locks := &d.state.Locks; w.level {
+	case engineabi.SQLiteLockShared:
+		return locks.Writer.Load()%engineabi.HolderUnit < engineabi.SQLiteLockPending
+	case engineabi.SQLiteLockReserved:
+		return locks.Writer.Load() == 0 && locks.WALWriter.Load() == 0
+	default:
+		return !locks.Readers.HasOtherHolder(w.holder, locks.HolderCount.Load()) && !d.state.Queue.GrantedReaders.HasOtherHolder(w.holder, locks.HolderCount.Load())
+	}
+}

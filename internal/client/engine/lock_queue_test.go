@@ -1,0 +1,116 @@
+package engine
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+)
+
+// queuedFile takes the part of the glue.
+type queuedFile struct {
+	*file
+	isWaiting atomic.Bool
+}
+
+func createQueuedFiles(t *testing.T, count int) (*Database, []*queuedFile) {
+	t.Helper()
+	database, files := newDatabase(databaseKey{}), make([]*queuedFile, count)
+	for index := range files {
+		files[index] = &queuedFile{file: &file{database: database}}
+		require.NoError(t, database.addConnection(files[index].file))
+	}
+	return database, files
+}
+
+func (f *queuedFile) startWait(level int32, delay time.Duration) {
+	f.isWaiting.Store(true)
+	go func() {
+		f.waitForLock(level, delay)
+		f.isWaiting.Store(false)
+	}()
+	time.Sleep(time.Microsecond)
+}
+
+func (f *queuedFile) setWriterLevel(level uint32) {
+	f.database.state.Locks.Writer.Store(f.state.Holder*engineabi.HolderUnit + level)
+}
+
+func (f *queuedFile) releaseWriter() {
+	f.database.state.Locks.Writer.Store(0)
+	f.passLock()
+	synctest.Wait()
+}
+
+func (f *queuedFile) expectWriteGrant(t *testing.T) {
+	t.Helper()
+	require.False(t, f.isWaiting.Load())
+	require.Equal(t, engineabi.EncodeReservedLock(f.state.Holder), f.database.state.Queue.NextWriter.Load())
+}
+
+func TestWriterKeepsItsPositionBetweenSleeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, files := createQueuedFiles(t, 4)
+		files[0].setWriterLevel(engineabi.SQLiteLockExclusive)
+		files[1].startWait(engineabi.SQLiteLockReserved, firstBusyDelay)
+		files[2].startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		files[3].startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		time.Sleep(firstBusyDelay)
+		files[1].startWait(engineabi.SQLiteLockShared, maxBusyDelay)
+		for index, next := range files[1:] {
+			require.True(t, next.isWaiting.Load())
+			files[index].releaseWriter()
+			next.expectWriteGrant(t)
+			next.setWriterLevel(engineabi.SQLiteLockReserved)
+		}
+		files[3].releaseWriter()
+		require.Zero(t, database.state.Queue.Length.Load()+database.state.Queue.NextWriter.Load())
+	})
+}
+
+func TestUnusedGrantExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, files := createQueuedFiles(t, 2)
+		for _, f := range files {
+			f.startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		}
+		for _, f := range files {
+			f.expectWriteGrant(t)
+			time.Sleep(grantTimeout)
+		}
+		require.Zero(t, database.state.Queue.Length.Load()+database.state.Queue.NextWriter.Load())
+	})
+}
+
+func TestWaitingReaderPrecedesNextCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files := createQueuedFiles(t, 2)
+		writer, reader := files[0], files[1]
+		writer.setWriterLevel(engineabi.SQLiteLockExclusive)
+		reader.startWait(engineabi.SQLiteLockShared, maxBusyDelay)
+		writer.releaseWriter()
+		require.False(t, reader.isWaiting.Load())
+		writer.setWriterLevel(engineabi.SQLiteLockPending)
+		writer.startWait(engineabi.SQLiteLockExclusive, maxBusyDelay)
+		require.True(t, writer.isWaiting.Load())
+		reader.passLock()
+		synctest.Wait()
+		require.False(t, writer.isWaiting.Load())
+	})
+}
+
+func TestEarlyGrantDoesNotShortenBusyTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files := createQueuedFiles(t, 2)
+		startTime := time.Now()
+		files[0].waitForLock(engineabi.SQLiteLockShared, maxBusyDelay)
+		require.Zero(t, time.Since(startTime))
+		files[1].setWriterLevel(engineabi.SQLiteLockReserved)
+		files[0].waitForLock(engineabi.SQLiteLockReserved, maxBusyDelay)
+		require.Equal(t, 2*maxBusyDelay, time.Since(startTime))
+	})
+}

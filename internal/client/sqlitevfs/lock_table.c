@@ -1,0 +1,145 @@
+// SQLite's locks among the connections to one database, in its picket_lock_table.
+//
+// A refused lock returns SQLITE_BUSY at once. If SQLite's busy handler then sleeps, that sleep
+// becomes a wait in the engine's lock queue.
+#include "glue.h"
+
+// The last lock of this thread, if that was refused. An xSleep names no file.
+static __thread struct {
+    uint32_t handle;
+    int level;
+} refused_lock;
+
+int picket_refuse_lock(const picket_file *file, int level) {
+    refused_lock.handle = file->handle;
+    refused_lock.level = level;
+    return ABI_BUSY;
+}
+
+// Returns false to leave the sleep to the caller.
+bool picket_wait_for_lock(picket_vfs *vfs, int microseconds) {
+    int level = refused_lock.level;
+    refused_lock.level = ABI_LOCK_NONE;
+    return level != ABI_LOCK_NONE && !picket_is_inherited(vfs) &&
+           CALL_ENGINE(vfs, OP_WAIT_FOR_LOCK, .argument = level, .handle = refused_lock.handle,
+                       .offset = microseconds) == ABI_OK;
+}
+
+static void pass_lock(picket_file *file) {
+    if (LOAD(file->shared->queue.length) != 0) {
+        (void)CALL_ENGINE(file->vfs, OP_PASS_LOCK, .handle = file->handle, .has_successor = true);
+    }
+}
+
+static uint32_t encode_lock(const picket_file *file, int level) {
+    return file->state->holder * HOLDER_UNIT + level;
+}
+
+int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
+    refused_lock.level = ABI_LOCK_NONE;
+    uint32_t reserved = encode_lock(file, ABI_LOCK_RESERVED);
+    uint32_t next_writer = LOAD(file->shared->queue.next_writer);
+    return (next_writer == 0 || next_writer == reserved) &&
+                   COMPARE_AND_SWAP(*lock_word, &(uint32_t){0}, reserved)
+               ? ABI_OK
+               : picket_refuse_lock(file, ABI_LOCK_RESERVED);
+}
+
+void picket_release_lock(picket_file *file, uint32_t *lock_word) {
+    STORE(*lock_word, 0);
+    pass_lock(file);
+}
+
+static uint64_t *get_holder_word(const picket_file *file, uint64_t *holders) {
+    return &holders[file->state->holder / HOLDERS_PER_WORD];
+}
+
+static uint64_t get_holder_bit(const picket_file *file) {
+    return UINT64_C(1) << file->state->holder % HOLDERS_PER_WORD;
+}
+
+static bool has_other_holder(const picket_file *file, uint64_t *holders) {
+    uint32_t holder_count = LOAD(file->shared->locks.holder_count);
+    for (uint64_t *word = holders; (word - holders) * HOLDERS_PER_WORD < holder_count; word++) {
+        if (LOAD(*word) & ~(word == get_holder_word(file, holders) ? get_holder_bit(file) : 0)) {
+            return true;
+        }
+    }
+    return false;
+}
+
+static bool is_granted_reader(const picket_file *file) {
+    return LOAD(*get_holder_word(file, file->shared->queue.granted_readers)) & get_holder_bit(file);
+}
+
+// A pending writer waits for the readers that were granted their lock before it.
+static bool is_reader_blocked(const picket_file *file) {
+    int writer_level = LOAD(file->shared->locks.writer) % HOLDER_UNIT;
+    return writer_level > ABI_LOCK_PENDING ||
+           (writer_level == ABI_LOCK_PENDING && !is_granted_reader(file));
+}
+
+// Any level above ABI_LOCK_SHARED requires that file has reserved the writer's lock word.
+void picket_set_held_level(picket_file *file, int level) {
+    picket_lock_table *locks = &file->shared->locks;
+    if (level > ABI_LOCK_SHARED) {
+        STORE(locks->writer, encode_lock(file, level));
+    } else if (file->held_level > ABI_LOCK_SHARED) {
+        picket_release_lock(file, &locks->writer);
+    }
+    uint64_t *reader_word = get_holder_word(file, locks->readers);
+    if (level == ABI_LOCK_NONE) {
+        __atomic_fetch_and(reader_word, ~get_holder_bit(file), __ATOMIC_SEQ_CST);
+        if (LOAD(locks->writer) % HOLDER_UNIT >= ABI_LOCK_PENDING || is_granted_reader(file)) {
+            pass_lock(file);
+        }
+    } else if (file->held_level == ABI_LOCK_NONE) {
+        __atomic_fetch_or(reader_word, get_holder_bit(file), __ATOMIC_SEQ_CST);
+    }
+    file->held_level = level;
+}
+
+// A reader and a writer each announce their lock before they check for the other. The first checks
+// only keep a request that cannot succeed from disturbing others.
+static int hold_shared_level(picket_file *file) {
+    if (!is_reader_blocked(file)) {
+        picket_set_held_level(file, ABI_LOCK_SHARED);
+        if (!is_reader_blocked(file)) {
+            return ABI_OK;
+        }
+        picket_set_held_level(file, ABI_LOCK_NONE);
+    }
+    return picket_refuse_lock(file, ABI_LOCK_SHARED);
+}
+
+// A writer whose request fails keeps ABI_LOCK_PENDING.
+static int hold_exclusive_level(picket_file *file) {
+    picket_lock_table *locks = &file->shared->locks;
+    bool is_writer = file->held_level > ABI_LOCK_SHARED;
+    if (!has_other_holder(file, locks->readers) &&
+        !has_other_holder(file, file->shared->queue.granted_readers) &&
+        (is_writer || picket_reserve_lock(file, &locks->writer) == ABI_OK)) {
+        picket_set_held_level(file, ABI_LOCK_EXCLUSIVE);
+        if (!has_other_holder(file, locks->readers)) {
+            return ABI_OK;
+        }
+    }
+    picket_set_held_level(file, is_writer ? ABI_LOCK_PENDING : ABI_LOCK_SHARED);
+    return is_writer ? picket_refuse_lock(file, ABI_LOCK_EXCLUSIVE) : ABI_BUSY;
+}
+
+// A level above ABI_LOCK_SHARED requires that one.
+int picket_hold_level(picket_file *file, int level) {
+    refused_lock.level = ABI_LOCK_NONE;
+    if (level <= file->held_level) {
+        return ABI_OK;
+    }
+    if (level != ABI_LOCK_RESERVED) {
+        return level == ABI_LOCK_SHARED ? hold_shared_level(file) : hold_exclusive_level(file);
+    }
+    int code = picket_reserve_lock(file, &file->shared->locks.writer);
+    if (code == ABI_OK) {
+        file->held_level = level;
+    }
+    return code;
+}

@@ -1,0 +1,66 @@
+package sqlite_test
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/mattn/go-sqlite3"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+// Each connection starts its next transaction at once. With SQLite's busy handler alone, the one that has just committed wins almost every time.
+func TestLockQueueSharesCommitsEvenly(t *testing.T) {
+	t.Parallel()
+	const connectionCount, commitCount = 4, 400
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		pool := openPool(t, cluster, journalMode+"?_busy_timeout=60000&_journal_mode="+journalMode)
+		observer := takeConnection(t, pool)
+		observer.executeStatements(createItems, "BEGIN IMMEDIATE")
+		var writers errgroup.Group
+		var startedCount atomic.Int64
+		for writerIndex := range connectionCount {
+			writer := takeConnection(t, pool)
+			writers.Go(func() (err error) {
+				for err == nil && startedCount.Add(1) <= commitCount {
+					_, err = writer.ExecContext(context.Background(), "INSERT INTO item(value) VALUES (?)", writerIndex)
+				}
+				startedCount.Store(commitCount)
+				return err
+			})
+		}
+		observer.executeStatements("COMMIT")
+		observedCounts := map[string]bool{}
+		for startedCount.Load() < commitCount {
+			observedCounts[observer.executeStatements(countItems)] = true
+		}
+		require.NoError(t, writers.Wait())
+		changeCount, err := strconv.Atoi(observer.executeStatements("SELECT count(*) FROM item a JOIN item b ON b.id = a.id + 1 AND b.value <> a.value"))
+		require.NoError(t, err)
+		t.Logf("the writer has changed %d times, and the reader has seen %d states", changeCount, len(observedCounts))
+		require.Greater(t, changeCount, commitCount/4)
+		require.Greater(t, len(observedCounts), commitCount/8)
+	})
+}
+
+func TestLockQueueKeepsBusyTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		holder := openConnection(t, cluster, journalMode+"?_busy_timeout=0&_journal_mode="+journalMode)
+		holder.executeStatements(createItems)
+		waiter := openConnection(t, cluster, journalMode+"?_busy_timeout=60")
+		for _, begin := range []string{"BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"} {
+			holder.executeStatements(begin)
+			startTime := time.Now()
+			waiter.expectError(insertItem, sqlite3.ErrBusy)
+			require.GreaterOrEqual(t, time.Since(startTime), 60*time.Millisecond)
+			// The waiter has left the queue, so these need no busy handler.
+			holder.executeStatements("COMMIT", insertItem, insertItem)
+		}
+	})
+}
