@@ -139,3 +139,10 @@ func TestShrinkingWALCommitKeepsSizeOfSnapshot(t *testing.T) {
 	cluster := startCluster(t)
 	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/wrapper.c")), harness.BuildExtension(t), "shrink"))
 }
+
+// Readers can keep the WAL from restarting for hours, and every connection has an index of its own.
+func TestWALIndexMemoryDoesNotGrowWithFrameCount(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/index_memory.c")), harness.BuildExtension(t)))
+}

@@ -161,7 +161,8 @@ func writeWAL(f *file, c Call) error {
 		return err
 	}
 	if c.Frame == (engineabi.FrameHeader{}) {
-		return f.rewriteFrame(c.Payload, c.Offset)
+		// From SQLite 3.55 on, this call can also be the first after a rollback to a savepoint. The queue then has frames that are rolled back.
+		return f.wal.storeFrame(c.Payload, c.Offset, 0)
 	}
 	if err := f.drainQueue(); err != nil {
 		return err

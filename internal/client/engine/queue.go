@@ -62,21 +62,6 @@ func (f *file) applyQueue() error {
 	return f.queueError
 }
 
-// rewriteFrame replaces the page of an uncommitted frame, in the queue if that has the frame. It does not apply the queue: from SQLite
-// 3.55 on, this call can also be the first after a rollback to a savepoint, and the queue then has frames that are rolled back.
-func (f *file) rewriteFrame(page []byte, offset int64) error {
-	isQueued := false
-	for write := range f.listQueuedWrites {
-		if write.Offset == offset && len(write.data) == len(page) {
-			copy(write.data, page)
-			isQueued = true
-		}
-	}
-	if isQueued {
-		return nil
-	}
-	return f.wal.storeFrame(page, offset, 0)
-}
 
 // drainQueue is applyQueue for a call whose failure makes SQLite abandon the transaction.
 func (f *file) drainQueue() error {

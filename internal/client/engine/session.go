@@ -30,7 +30,7 @@ type Session struct {
 type Call struct {
 	*engineabi.Message
 	Payload []byte
-	// Queue is the file's write queue. It has at least FileState.QueueSize bytes.
+	// Queue is the file's write queue, or a copy: the engine only reads it. It has at least FileState.QueueSize bytes.
 	Queue []byte
 }
 

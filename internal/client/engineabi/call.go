@@ -102,7 +102,7 @@ const (
 	OpReadWAL
 	// OpCountFrames returns the number of uncommitted frames.
 	OpCountFrames
-	// OpWriteWAL appends a frame, with a CommitMode, or replaces the page of an uncommitted one.
+	// OpWriteWAL appends a frame, with a CommitMode, or replaces the page of an uncommitted one that is not in the queue.
 	OpWriteWAL
 	// OpRefuseWALWrite has the size of the write as its Argument.
 	OpRefuseWALWrite

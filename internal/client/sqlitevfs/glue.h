@@ -109,9 +109,10 @@ typedef struct {
 
 // See wal_index.c.
 typedef struct {
-    void **regions;
-    int region_count;
-    int used_region_count; // The later regions have no frames.
+    char *segments[32];
+    int segment_count;
+    int region_count;                       // As far as SQLite has mapped them.
+    int first_used_region, used_region_end; // The other regions have no frames.
 } picket_wal_index;
 
 // One connection's WAL file. It holds the first half of a frame until the second arrives.
@@ -225,12 +226,13 @@ void picket_release_unused_levels(picket_file *file);
 int picket_lock_index(abi_file *file, int first_slot, int slot_count, int flags);
 
 // wal_index.c
-int picket_find_index_region(abi_int64 frame_index);
+bool picket_prepare_index_entry(picket_wal_index *index, abi_int64 frame_index);
 void *picket_map_index_region(picket_wal_index *index, int region);
 void picket_free_index(picket_wal_index *index);
 void picket_write_index_header(picket_wal_index *index, const picket_snapshot *snapshot);
 void picket_hide_indexed_frames(picket_wal_index *index);
 void picket_clear_indexed_frames(picket_wal_index *index);
+void picket_trim_index(picket_wal_index *index, uint32_t previous_frame_count);
 void picket_prepare_index_checkpoint(picket_wal_index *index, uint32_t backfill_count,
                                      uint32_t read_mark);
 bool picket_has_divergent_index(const picket_file *file);
@@ -260,6 +262,7 @@ int picket_handle_pragma(picket_file *file, char **arguments);
 // queue.c
 bool picket_try_queue_write(picket_file *file, const picket_frame_header *frame, const void *data,
                             int size, int64_t offset);
+bool picket_rewrite_queued_frame(picket_file *file, const void *page, int size, int64_t offset);
 void picket_drop_replaced_frames(picket_file *file, int64_t offset);
 void picket_trim_queue(picket_file *file);
 void picket_mark_written(picket_file *file, int64_t start, int64_t end);

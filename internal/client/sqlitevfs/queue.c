@@ -42,6 +42,20 @@ bool picket_try_queue_write(picket_file *file, const picket_frame_header *frame,
     return true;
 }
 
+// Replaces the page of the frame at offset, and reports whether the queue has that frame.
+bool picket_rewrite_queued_frame(picket_file *file, const void *page, int size, int64_t offset) {
+    bool is_queued = false;
+    for (int start = 0; start < file->state->queue_size;) {
+        picket_queued_write *write = (picket_queued_write *)((char *)file->queue + start);
+        if (write->offset == offset && write->size == size) {
+            memcpy(write + 1, page, size);
+            is_queued = true;
+        }
+        start += sizeof *write + write->size;
+    }
+    return is_queued;
+}
+
 // Precedes a WAL header or an appended frame at offset. If that replaces all queued frames, SQLite
 // has rolled them back to a savepoint, which no other call reveals.
 void picket_drop_replaced_frames(picket_file *file, int64_t offset) {

@@ -1,7 +1,6 @@
 // The sqlite3_io_methods of a WAL file. engine/wal.go describes what it stores.
 #include <stdlib.h>
 #include <string.h>
-#include <sys/param.h>
 
 #include "glue.h"
 #include "serialize.h"
@@ -54,6 +53,9 @@ static int refuse_write(picket_wal *wal, int size, abi_int64 offset) {
 // Delivers a new page for an uncommitted frame.
 static int rewrite_frame(picket_wal *wal, const void *page, int size, abi_int64 offset) {
     wal->has_rewrite = true;
+    if (picket_rewrite_queued_frame(wal->database, page, size, offset)) {
+        return ABI_OK;
+    }
     return CALL_FILE(wal->database, OP_WRITE_WAL, .payload = page, .size = size, .offset = offset);
 }
 
@@ -63,11 +65,10 @@ static int append_frame(picket_wal *wal, picket_frame_header header, const void 
     wal->held_offset = 0;
     wal->needs_second_half = false;
     picket_drop_replaced_frames(file, offset);
-    int region = picket_find_index_region(picket_find_frame(size, offset));
-    wal->index.used_region_count = MAX(wal->index.used_region_count, region + 1);
+    bool is_mapped = picket_prepare_index_entry(&wal->index, picket_find_frame(size, offset));
     // After the commit frame, SQLite allocates to recompute checksums, and for a new region of the
     // index.
-    bool may_allocate = wal->has_rewrite || region >= wal->index.region_count;
+    bool may_allocate = wal->has_rewrite || !is_mapped;
     bool is_commit = header.commit_page_count != 0;
     int mode = is_commit ? picket_choose_wal_commit_mode(file, may_allocate) : COMMIT_NOW;
     bool is_queued = !is_commit && picket_try_queue_write(file, &header, page, size, offset);

@@ -6,6 +6,8 @@
 #include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
+#include <sys/param.h>
 
 #include "glue.h"
 
@@ -28,37 +30,69 @@ typedef struct {
     uint32_t backfill_count, read_marks[READ_MARK_COUNT], unused[4];
 } index_prefix;
 
-static index_prefix *get_prefix(const picket_wal_index *index) { return index->regions[0]; }
+static index_prefix *get_prefix(const picket_wal_index *index) {
+    return (index_prefix *)index->segments[0];
+}
 
 static abi_int64 get_entry_position(abi_int64 frame_index) {
     return frame_index + sizeof(index_prefix) / sizeof(uint32_t);
 }
 
-int picket_find_index_region(abi_int64 frame_index) {
+static int find_region(abi_int64 frame_index) {
     return get_entry_position(frame_index) / REGION_FRAME_COUNT;
+}
+
+// Segment n has 2^n regions, so an index that readers keep from restarting needs few mappings. The
+// first one, which usually suffices, needs none.
+static size_t get_segment_size(int segment) { return (size_t)REGION_SIZE << segment; }
+
+static int find_segment(int region) { return 31 - __builtin_clz(region + 1); }
+
+static char *get_region(const picket_wal_index *index, int region) {
+    int segment = find_segment(region);
+    return index->segments[segment] + (size_t)(region + 1 - (1 << segment)) * REGION_SIZE;
+}
+
+static char *allocate_segment(int segment) {
+    if (segment == 0) {
+        return calloc(1, REGION_SIZE);
+    }
+    char *memory = mmap(NULL, get_segment_size(segment), PROT_READ | PROT_WRITE,
+                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (memory == MAP_FAILED) {
+        return NULL;
+    }
+    madvise(memory, get_segment_size(segment), MADV_NOHUGEPAGE);
+    return memory;
 }
 
 // Allocates all regions up to that one. Returns NULL without memory.
 void *picket_map_index_region(picket_wal_index *index, int region) {
-    while (index->region_count <= region) {
-        void **regions = realloc(index->regions, (region + 1) * sizeof *regions);
-        if (regions == NULL) {
+    for (; index->segment_count <= find_segment(region); index->segment_count++) {
+        if ((index->segments[index->segment_count] = allocate_segment(index->segment_count)) ==
+            NULL) {
             return NULL;
         }
-        index->regions = regions;
-        if ((regions[index->region_count] = calloc(1, REGION_SIZE)) == NULL) {
-            return NULL;
-        }
-        index->region_count++;
     }
-    return index->regions[region];
+    index->region_count = MAX(index->region_count, region + 1);
+    return get_region(index, region);
+}
+
+// Precedes SQLite's entry for a frame, and reports whether that needs no allocation.
+bool picket_prepare_index_entry(picket_wal_index *index, abi_int64 frame_index) {
+    int region = find_region(frame_index);
+    if (index->used_region_end == 0) {
+        index->first_used_region = region;
+    }
+    index->used_region_end = MAX(index->used_region_end, region + 1);
+    return region < index->region_count;
 }
 
 void picket_free_index(picket_wal_index *index) {
-    while (index->region_count > 0) {
-        free(index->regions[--index->region_count]);
+    free(index->segments[0]);
+    for (int segment = 1; segment < index->segment_count; segment++) {
+        munmap(index->segments[segment], get_segment_size(segment));
     }
-    free(index->regions);
 }
 
 // Writes a header that differs from all earlier ones, so that SQLite discards its page cache. With
@@ -83,13 +117,26 @@ void picket_hide_indexed_frames(picket_wal_index *index) {
     get_prefix(index)->backfill_count = picket_get_indexed_frame_count(index);
 }
 
-// Empties the hash tables.
+// Empties the hash tables, and frees their memory unless the host has locked it.
 void picket_clear_indexed_frames(picket_wal_index *index) {
-    while (index->used_region_count > 0) {
-        int region = --index->used_region_count, start = region == 0 ? sizeof(index_prefix) : 0;
-        if (region < index->region_count) {
-            memset((char *)index->regions[region] + start, 0, REGION_SIZE - start);
+    int region_end = MIN(index->used_region_end, index->region_count);
+    for (int region = index->first_used_region; region < region_end; region++) {
+        int start = region == 0 ? sizeof(index_prefix) : 0;
+        if (region == 0 || madvise(get_region(index, region), REGION_SIZE, MADV_DONTNEED) != 0) {
+            memset(get_region(index, region) + start, 0, REGION_SIZE - start);
         }
+    }
+    index->used_region_end = 0;
+}
+
+// Is for the start of a transaction, which needs none of the entries. It clears them once for each
+// region, so that memory does not grow with the frame count, and after a restart, because SQLite
+// takes more entries than frames for corruption.
+void picket_trim_index(picket_wal_index *index, uint32_t previous_frame_count) {
+    uint32_t frame_count = picket_get_indexed_frame_count(index);
+    if (frame_count < previous_frame_count ||
+        find_region(frame_count) != index->first_used_region) {
+        picket_clear_indexed_frames(index);
     }
 }
 
@@ -124,7 +171,8 @@ uint32_t picket_get_index_salt(const picket_wal_index *index) {
 
 // Returns 0 unless SQLite has put that frame into the index.
 uint32_t picket_get_indexed_page_number(const picket_wal_index *index, abi_int64 frame_index) {
-    int region = picket_find_index_region(frame_index);
-    const uint32_t *page_numbers = region < index->region_count ? index->regions[region] : NULL;
+    int region = find_region(frame_index);
+    const uint32_t *page_numbers =
+        region < index->region_count ? (uint32_t *)get_region(index, region) : NULL;
     return page_numbers ? page_numbers[get_entry_position(frame_index) % REGION_FRAME_COUNT] : 0;
 }

@@ -23,14 +23,11 @@ static bool claim_head(picket_file *file, uint32_t *backfill_count) {
         __atomic_thread_fence(__ATOMIC_ACQUIRE);
     } while (LOAD(file->shared->commit_number) != number);
     *backfill_count = MIN(*backfill_count, snapshot->frame_count);
-    // SQLite takes more entries than frames for corruption.
-    if (snapshot->frame_count < previous.frame_count) {
-        picket_clear_indexed_frames(&file->wal->index);
-    }
     bool has_changed = number != previous.commit_number || picket_has_divergent_index(file);
     if (has_changed) {
         picket_write_index_header(&file->wal->index, snapshot);
     }
+    picket_trim_index(&file->wal->index, previous.frame_count);
     return has_changed;
 }
 
