@@ -64,3 +64,43 @@ func TestLockQueueKeepsBusyTimeout(t *testing.T) {
 		}
 	})
 }
+
+// Neither the busy handler of a local main database nor an application's retry sleeps in the VFS.
+func TestLockQueueAdmitsConnectionsThatRetryOutsideIt(t *testing.T) {
+	t.Parallel()
+	const rivalCount, commitCount, maxRivalCommitCount = 4, 20, 10_000
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
+		pool := openPool(t, cluster, journalMode+"?_busy_timeout=60000&_journal_mode="+journalMode)
+		deferred, attached := takeConnection(t, pool), openLocalMain(t)
+		deferred.executeStatements(createItems)
+		attached.executeStatements(formatAttach(cluster, journalMode), "PRAGMA busy_timeout=100")
+		var rivals errgroup.Group
+		var rivalCommitCount atomic.Int64
+		for range rivalCount {
+			rival := takeConnection(t, pool)
+			rivals.Go(func() (err error) {
+				for err == nil && rivalCommitCount.Add(1) < maxRivalCommitCount {
+					_, err = rival.ExecContext(context.Background(), insertItem)
+				}
+				return err
+			})
+		}
+		defer func() {
+			rivalCommitCount.Store(maxRivalCommitCount)
+			require.NoError(t, rivals.Wait())
+		}()
+		for c, script := range map[*connection]string{deferred: "BEGIN;" + countItems + ";" + insertItem + ";COMMIT", attached: insertItem} {
+			for successCount := 0; successCount < commitCount; {
+				if _, err := c.ExecContext(context.Background(), script); err != nil {
+					require.Equal(t, sqlite3.ErrBusy, getCode(err))
+					_, _ = c.ExecContext(context.Background(), "ROLLBACK") // Only one of the scripts leaves a transaction.
+				} else if rivalCommitCount.Load() > 10*rivalCount {
+					successCount++
+				}
+				require.Less(t, rivalCommitCount.Load(), int64(maxRivalCommitCount), script)
+			}
+		}
+		t.Logf("the rivals have committed %d times", rivalCommitCount.Load())
+	})
+}

@@ -146,3 +146,15 @@ func TestWALIndexMemoryDoesNotGrowWithFrameCount(t *testing.T) {
 	cluster := startCluster(t)
 	runCommand(t, cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/index_memory.c")), harness.BuildExtension(t)))
 }
+
+// The writer's index would otherwise keep a long hash chain beyond the new end of the WAL, which SQLite takes for corruption.
+func TestWALRestartByAnotherConnection(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	writer, other := openConnection(t, cluster, "orders?_journal_mode=WAL"), openConnection(t, cluster, "orders?_journal_mode=WAL")
+	other.executeStatements(createItems, insertItem)
+	writer.executeStatements(slices.Repeat([]string{insertItem}, 10)...)
+	other.executeStatements("PRAGMA wal_checkpoint(TRUNCATE)", insertItem)
+	writer.executeStatements(insertItem)
+	other.expectOutput(countItems, "13")
+}

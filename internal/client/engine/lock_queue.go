@@ -17,6 +17,8 @@ const (
 	grantTimeout = 10 * time.Millisecond
 	// SQLite's busy handler starts with firstBusyDelay, and its longest delay is maxBusyDelay.
 	firstBusyDelay, maxBusyDelay = time.Millisecond, 100 * time.Millisecond
+	// retryDelay bounds the wait of a connection that retries without a sleep in the VFS.
+	retryDelay = 10 * time.Millisecond
 )
 
 // lockQueue orders the connections that sleep in SQLite's busy handler. The mutex of the connectionSet guards it.
@@ -42,9 +44,10 @@ type lockWaiter struct {
 	granted chan struct{}
 }
 
-// waitForLock replaces a sleep for delay that follows the refusal of level. It returns sooner once f can have that lock.
+// waitForLock replaces a sleep for delay that follows the refusal of level, or with a delay of 0 precedes a retry. It returns sooner once f can have that lock.
 // It may overlap other calls of f, even the close, because the glue only guesses for which file SQLite sleeps.
 func (f *file) waitForLock(level int32, delay time.Duration) {
+	f.state.Claims.RefusedLevel.Store(engineabi.SQLiteLockNone)
 	d, w := f.database, &f.waiter
 	granted, deadline := d.addWaiter(w, level, delay)
 	select {
@@ -64,7 +67,11 @@ func (d *Database) addWaiter(w *lockWaiter, level int32, delay time.Duration) (g
 	if w.granted != nil {
 		return nil, now.Add(delay)
 	}
-	if isFirstSleep := delay <= firstBusyDelay || now.Sub(w.wakeTime) > maxBusyDelay; isFirstSleep {
+	isArrival := delay <= firstBusyDelay || now.Sub(w.wakeTime) > maxBusyDelay
+	if delay == 0 { // A retry keeps its position until it is served, however long the application pauses.
+		isArrival, delay, w.unusedDelay = w.wakeTime.IsZero(), retryDelay, 0
+	}
+	if isArrival {
 		w.arrivalTime, w.unusedDelay, w.level = now, 0, level
 	}
 	// In a rollback mode a writer repeats its shared lock, which can be refused too.
@@ -93,6 +100,9 @@ func (d *Database) removeWaiter(w *lockWaiter, deadline time.Time) {
 func (f *file) passLock() {
 	f.database.connections.mutex.Lock()
 	defer f.database.connections.mutex.Unlock()
+	if f.waiter.level != engineabi.SQLiteLockShared && slices.Contains(f.database.lockQueue.grantees, &f.waiter) {
+		f.waiter.wakeTime = time.Time{} // Its next wait is a new arrival.
+	}
 	f.database.grantLocksLocked(&f.waiter)
 }
 
@@ -127,6 +137,8 @@ func (d *Database) grantLocksLocked(finished *lockWaiter) {
 		}
 		if w.level == engineabi.SQLiteLockShared {
 			shared.GrantedReaders.AddHolder(w.holder)
+		} else if w == nextWriter {
+			shared.WriterGrantCount.Add(1)
 		}
 		w.grantTime, queue.grantees = now, append(queue.grantees, w)
 		close(w.granted)

@@ -112,5 +112,20 @@ func TestEarlyGrantDoesNotShortenBusyTimeout(t *testing.T) {
 		files[1].setWriterLevel(engineabi.SQLiteLockReserved)
 		files[0].waitForLock(engineabi.SQLiteLockReserved, maxBusyDelay)
 		require.Equal(t, 2*maxBusyDelay, time.Since(startTime))
+		require.Zero(t, files[0].database.state.Queue.NextWriter.Load())
+	})
+}
+
+func TestRetryKeepsItsPositionAfterLongPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files := createQueuedFiles(t, 3)
+		files[0].setWriterLevel(engineabi.SQLiteLockReserved)
+		files[1].waitForLock(engineabi.SQLiteLockReserved, 0)
+		time.Sleep(time.Minute)
+		files[2].startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		files[1].startWait(engineabi.SQLiteLockReserved, 0)
+		files[0].releaseWriter()
+		files[1].expectWriteGrant(t)
+		files[1].releaseWriter()
 	})
 }

@@ -62,7 +62,6 @@ func (f *file) applyQueue() error {
 	return f.queueError
 }
 
-
 // drainQueue is applyQueue for a call whose failure makes SQLite abandon the transaction.
 func (f *file) drainQueue() error {
 	defer f.dropQueue()

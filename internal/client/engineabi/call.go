@@ -89,6 +89,7 @@ const (
 	OpReportScan
 	// OpWaitForLock sleeps for Offset microseconds, or until the lock level in Argument is granted. The write lock of WAL mode
 	// counts as SQLiteLockReserved. It may overlap other calls too, and answers SQLiteNotFound for a closed file.
+	// An Offset of 0 stands for the short wait before a retry that no sleep has preceded.
 	OpWaitForLock
 	OpPassLock
 	// OpRunPragma replaces the name in the payload with the answer. Both end in a NUL.

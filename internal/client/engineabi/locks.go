@@ -33,6 +33,8 @@ type LockQueue struct {
 	Length atomic.Uint32
 	// NextWriter is 0, or the only value that a free lock word may get.
 	NextWriter atomic.Uint32
+	// WriterGrantCount counts the grants of the write lock.
+	WriterGrantCount atomic.Uint32
 	// GrantedReaders block an exclusive lock as if they had their shared locks already.
 	GrantedReaders HolderSet
 }

@@ -67,6 +67,8 @@ type Claims struct {
 	ReadMark atomic.Int32
 	// Level is that of the lock that SQLite has requested. Exclusive mode can keep a higher one in the LockTable.
 	Level atomic.Int32
+	// RefusedLevel is that of a refused lock, until OpWaitForLock or the next transaction.
+	RefusedLevel atomic.Int32
 }
 
 // FileState belongs to one connection. Apart from Claims, the engine accesses it only during that connection's calls.

@@ -153,9 +153,10 @@ _Static_assert(sizeof(picket_lock_table) == 4112, "expected the size in Go");
 typedef struct {
     uint32_t length;
     uint32_t next_writer;
+    uint32_t writer_grant_count;
     uint64_t granted_readers[512];
 } picket_lock_queue;
-_Static_assert(sizeof(picket_lock_queue) == 4104, "expected the size in Go");
+_Static_assert(sizeof(picket_lock_queue) == 4112, "expected the size in Go");
 
 typedef struct {
     uint64_t commit_number;
@@ -176,14 +177,15 @@ typedef struct {
     picket_lock_table locks;
     picket_lock_queue queue;
 } picket_database_state;
-_Static_assert(sizeof(picket_database_state) == 12384, "expected the size in Go");
+_Static_assert(sizeof(picket_database_state) == 12392, "expected the size in Go");
 
 typedef struct {
     uint64_t commit_number;
     int32_t read_mark;
     int32_t level;
+    int32_t refused_level;
 } picket_claims;
-_Static_assert(sizeof(picket_claims) == 16, "expected the size in Go");
+_Static_assert(sizeof(picket_claims) == 24, "expected the size in Go");
 
 typedef struct {
     uint64_t interior_count;
@@ -211,6 +213,6 @@ typedef struct {
     bool has_unsynced_pages;
     picket_read_history history;
 } picket_file_state;
-_Static_assert(sizeof(picket_file_state) == 1168, "expected the size in Go");
+_Static_assert(sizeof(picket_file_state) == 1176, "expected the size in Go");
 
 #endif

@@ -78,6 +78,8 @@ typedef struct picket_file {
     bool follows_default;   // is_exclusive is from the connection's default mode.
     bool is_restarting;     // From picket_restart_statement until the next attempt takes a lock.
     int held_level;         // At least state->level. is_exclusive keeps it from falling.
+    int retried_level;      // See picket_wait_before_retry for this and the next.
+    uint32_t writer_grant_count;
     bool persists_wal, is_powersafe; // Settings that have no effect, and can only be read back.
     uint32_t wal_close_count;        // The database's, at the last shared lock or the close of wal.
     void *queue;                     // See queue.c.
@@ -212,6 +214,8 @@ int picket_hold_level(picket_file *file, int level);
 void picket_release_lock(picket_file *file, uint32_t *lock_word);
 void picket_set_held_level(picket_file *file, int level);
 int picket_refuse_lock(const picket_file *file, int level);
+void picket_wait_before_retry(picket_file *file);
+void picket_return_unused_grant(picket_file *file);
 bool picket_wait_for_lock(picket_vfs *vfs, int microseconds);
 
 // locks.c

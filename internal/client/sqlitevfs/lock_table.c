@@ -2,6 +2,8 @@
 //
 // A refused lock returns SQLITE_BUSY at once. If SQLite's busy handler then sleeps, that sleep
 // becomes a wait in the engine's lock queue.
+#include <sys/param.h>
+
 #include "glue.h"
 
 // The last lock of this thread, if that was refused. An xSleep names no file.
@@ -12,7 +14,11 @@ static __thread struct {
 
 int picket_refuse_lock(const picket_file *file, int level) {
     refused_lock.handle = file->handle;
-    refused_lock.level = level;
+    // The retry of a write can be refused its shared lock already.
+    refused_lock.level = MAX(level, file->retried_level);
+    if (level != ABI_LOCK_EXCLUSIVE) {
+        STORE(file->state->claims.refused_level, refused_lock.level);
+    }
     return ABI_BUSY;
 }
 
@@ -23,6 +29,22 @@ bool picket_wait_for_lock(picket_vfs *vfs, int microseconds) {
     return level != ABI_LOCK_NONE && !picket_is_inherited(vfs) &&
            CALL_ENGINE(vfs, OP_WAIT_FOR_LOCK, .argument = level, .handle = refused_lock.handle,
                        .offset = microseconds) == ABI_OK;
+}
+
+// Precedes a transaction. A connection that retries without this VFS's xSleep would never find the
+// lock free while others queue: one with its own busy handler or retry loop, or with a local main
+// database. So if those have overtaken it, it queues now.
+void picket_wait_before_retry(picket_file *file) {
+    uint32_t previous_count = file->writer_grant_count;
+    file->writer_grant_count = LOAD(file->shared->queue.writer_grant_count);
+    if ((file->retried_level = LOAD(file->state->claims.refused_level)) == ABI_LOCK_NONE) {
+        return;
+    }
+    STORE(file->state->claims.refused_level, ABI_LOCK_NONE);
+    if (file->writer_grant_count != previous_count && LOAD(file->shared->queue.next_writer) != 0) {
+        (void)CALL_ENGINE(file->vfs, OP_WAIT_FOR_LOCK, .argument = file->retried_level,
+                          .handle = file->handle, .offset = 0);
+    }
 }
 
 static void pass_lock(picket_file *file) {
@@ -48,6 +70,15 @@ int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
 void picket_release_lock(picket_file *file, uint32_t *lock_word) {
     STORE(*lock_word, 0);
     pass_lock(file);
+}
+
+// Follows a transaction, which may not have needed the lock for which picket_wait_before_retry has
+// waited.
+void picket_return_unused_grant(picket_file *file) {
+    if (file->retried_level != ABI_LOCK_NONE &&
+        LOAD(file->shared->queue.next_writer) == encode_lock(file, ABI_LOCK_RESERVED)) {
+        pass_lock(file);
+    }
 }
 
 static uint64_t *get_holder_word(const picket_file *file, uint64_t *holders) {

@@ -14,6 +14,7 @@ void picket_release_unused_levels(picket_file *file) {
 
 // Precedes the first lock of a transaction.
 int picket_start_transaction(picket_file *file) {
+    picket_wait_before_retry(file);
     int code = picket_suspend_exclusive_mode(file);
     return code == ABI_OK && (file->state->is_reader || !picket_has_lease(file))
                ? CALL_FILE(file, OP_START_TRANSACTION)
@@ -94,6 +95,7 @@ int picket_unlock_database(abi_file *base, int level) {
     STORE(state->claims.level, MIN(level, state->claims.level));
     picket_release_unused_levels(file);
     if (level == ABI_LOCK_NONE) {
+        picket_return_unused_grant(file);
         picket_resume_exclusive_mode(file);
         picket_reset_virtual_tables(file);
     }

@@ -42,6 +42,7 @@ static int end_read(picket_file *file) {
                    ? CALL_FILE(file, OP_END_TRANSACTION)
                    : ABI_OK;
     picket_release_unused_levels(file);
+    picket_return_unused_grant(file);
     picket_resume_exclusive_mode(file);
     picket_reset_virtual_tables(file);
     return code;
