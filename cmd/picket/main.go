@@ -54,7 +54,6 @@ func newRootCommand() *cobra.Command {
 		newSnapshotCommand(flags),
 		newBackupCommand(flags),
 		newBenchCommand(flags),
-		newAgentCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -10,6 +10,7 @@ package blockcache
 import (
 	"fmt"
 	"math/bits"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -55,6 +56,10 @@ type Cache struct {
 	// growthMutex orders Grow and Close.
 	growthMutex sync.Mutex
 	isClosed    bool
+
+	shareOnce   sync.Once
+	sharedIndex *SharedIndex
+	pinner      runtime.Pinner
 }
 
 // New returns a cache of at most size bytes, and at least one block, that can grow to
@@ -71,14 +76,12 @@ func New(size, maxSize int64) (*Cache, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("map a block cache of %d bytes: %w", blockCount*blockSize, err)
 	}
-	memory.index.partitionBits, memory.index.bucketCount, memory.index.entryCount = uint64(partitionBits), uint64(bucketCount), uint64(entryCount)
 	cache := &Cache{memory: memory, partitions: make([]partition, partitionCount)}
 	for index := range cache.partitions {
 		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
 		cache.partitions[index] = partition{
 			memory:    memory.bytes[index*blockSize:],
 			stride:    partitionCount * blockSize,
-			version:   &memory.index.versions[index][0],
 			hashShift: partitionBits,
 			buckets:   memory.buckets[index*bucketCount:][:bucketCount],
 			entries:   memory.entries[index*entryCount:][:1:entryCount],
@@ -145,6 +148,7 @@ func (c *Cache) Close() error {
 		p.capacity, p.buckets, p.entries = 0, []int32{noSlot}, nil
 		p.mutex.Unlock()
 	}
+	c.pinner.Unpin()
 	return c.memory.unmapMemory()
 }
 

@@ -6,8 +6,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 const (
@@ -26,7 +24,6 @@ type mapping struct {
 	// region consists of bytes, buckets and entries.
 	region, bytes []byte
 	entries       []entry
-	index         *SharedIndex
 	buckets       []int32
 	// prefaultedEnd is the offset up to which a prefault has been started.
 	prefaultedEnd atomic.Int64
@@ -37,13 +34,8 @@ type mapping struct {
 
 func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
 	entryOffset := size + (bucketCount+bucketCount%2)*bucketSize // An entry is aligned to two buckets.
-	indexOffset := (entryOffset + entryCount*int(unsafe.Sizeof(entry{})) + blockSize) / blockSize * blockSize
-	regionSize := indexOffset + int(unsafe.Sizeof(SharedIndex{}))
-	region := sharedmemory.AllocateBytes(regionSize)
-	var err error
-	if region == nil {
-		region, err = unix.Mmap(-1, 0, regionSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
-	}
+	regionSize := entryOffset + entryCount*int(unsafe.Sizeof(entry{}))
+	region, err := unix.Mmap(-1, 0, regionSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, err
 	}
@@ -56,8 +48,6 @@ func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
 		entries: unsafe.Slice((*entry)(unsafe.Pointer(&region[entryOffset])), entryCount),
 		buckets: unsafe.Slice((*int32)(unsafe.Pointer(&region[size])), bucketCount),
 	}
-	m.index = (*SharedIndex)(unsafe.Pointer(&region[indexOffset]))
-	m.index.ownOffset, m.index.bucketOffset, m.index.entryOffset = uint64(indexOffset), uint64(size), uint64(entryOffset)
 	m.prefaultedEnd.Store(smallPagesSize)
 	return m, nil
 }

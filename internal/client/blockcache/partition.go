@@ -10,7 +10,7 @@ import (
 // partition is an independent cache for a part of the key space.
 type partition struct {
 	mutex            sync.Mutex
-	version          *atomic.Uint32 // See SharedIndex.
+	version          atomic.Uint32 // See SharedPartition.
 	memory           []byte
 	stride, capacity int
 	// hashShift is the number of bits of a hash that select the partition.

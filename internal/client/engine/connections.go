@@ -7,8 +7,6 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 // errBusy reports a lock that another connection to the same Database holds.
@@ -35,7 +33,6 @@ func (s *connectionSet) listFilesLocked(yield func(*file) bool) {
 }
 
 func (d *Database) addConnection(f *file) error {
-	f.state = sharedmemory.New[engineabi.FileState]()
 	s := &d.connections
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -15,8 +15,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)
@@ -54,7 +52,7 @@ type Database struct {
 
 	handover handoverState
 
-	state       *engineabi.DatabaseState
+	state       engineabi.DatabaseState
 	connections connectionSet
 	lockQueue   lockQueue
 	// versions has the blocks that commits have replaced, for the older snapshots of connections in WAL mode.
@@ -62,7 +60,7 @@ type Database struct {
 }
 
 func newDatabase(key databaseKey) *Database {
-	return &Database{state: sharedmemory.New[engineabi.DatabaseState](), key: key, opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
+	return &Database{key: key, opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
 }
 
 func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, error)) {

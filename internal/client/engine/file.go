@@ -44,7 +44,7 @@ func getRefusal(mode engineabi.CommitMode) error {
 // In the rollback modes, writes accumulate in a volume transaction. sqlitevfs/commit.c decides when that is committed.
 type file struct {
 	database    *Database
-	state       *engineabi.FileState
+	state       engineabi.FileState
 	transaction *volume.Transaction // Nil unless there are uncommitted writes.
 	wal         *walHandle          // Nil in the rollback modes.
 	queue       []byte              // Call.Queue of the running call.

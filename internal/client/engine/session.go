@@ -62,7 +62,7 @@ type SharedMemory struct {
 // GetSharedMemory takes the result of an OpOpen.
 func (s *Session) GetSharedMemory(handle uint32) SharedMemory {
 	f := s.files.getValue(handle)
-	return SharedMemory{f.state, f.database.state, f.database.volume.GetSharedState()}
+	return SharedMemory{&f.state, &f.database.state, f.database.volume.GetSharedState()}
 }
 
 // ServeCall runs c, which can block, and translates its error or panic. Calls of different files may overlap.

@@ -57,7 +57,7 @@ func (f *file) openWAL() error {
 		d.publishEmptyWALLocked()
 	}
 	f.state.Snapshot = engineabi.Snapshot{}
-	f.wal, f.isCacheStale = &walHandle{database: d, state: f.state, frames: pagestore.NewBuffer(findSpillDirectory)}, false
+	f.wal, f.isCacheStale = &walHandle{database: d, state: &f.state, frames: pagestore.NewBuffer(findSpillDirectory)}, false
 	return nil
 }
 

@@ -92,9 +92,9 @@ func (l *Lease) updateState(change func(*state)) (previous *state) {
 	next := *previous
 	change(&next)
 	if next.getError() == nil {
-		l.readDeadline.Get().Store(int64(next.term.deadline))
+		l.readDeadline.Store(int64(next.term.deadline))
 	} else {
-		l.readDeadline.Get().Store(0)
+		l.readDeadline.Store(0)
 	}
 	l.state.Store(&next)
 	if l.changed != nil && (next.getError() != nil || next.term.deadline > previous.term.deadline) {
@@ -126,7 +126,7 @@ func (l *Lease) GetFailure() error { return l.state.Load().failure }
 func (l *Lease) IsValid() bool { return l.state.Load().getError() == nil && l.hasValidTerm() }
 
 // GetReadDeadline returns the word that holds the time, on the client's clock, until which IsValid is true.
-func (l *Lease) GetReadDeadline() *atomic.Int64 { return l.readDeadline.Get() }
+func (l *Lease) GetReadDeadline() *atomic.Int64 { return &l.readDeadline }
 
 func (l *Lease) hasValidTerm() bool { return l.Client.Clock() < l.GetTerm().deadline }
 

@@ -15,13 +15,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 // Reader reads a database without its lease. One goroutine at a time calls BeginRead, EndRead and ReleasePins. The other methods are safe for concurrent use.
 type Reader struct {
-	readDeadline sharedmemory.Lazy[atomic.Int64]
+	readDeadline atomic.Int64
 	pinnedLog
 	// lossBase is the map with which discardLostLog compares, or nil.
 	lossBase *placement.Map
@@ -58,7 +56,7 @@ func (r *Reader) GetStatus() SessionStatus {
 }
 
 // GetReadDeadline returns a deadline that has passed, except between BeginRead and EndRead.
-func (r *Reader) GetReadDeadline() *atomic.Int64 { return r.readDeadline.Get() }
+func (r *Reader) GetReadDeadline() *atomic.Int64 { return &r.readDeadline }
 
 // BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
 func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
@@ -80,13 +78,13 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 		r.EndRead()
 		return nil, fmt.Errorf("find the last commit of %q: %w", r.name, err)
 	}
-	r.readDeadline.Get().Store(math.MaxInt64)
+	r.readDeadline.Store(math.MaxInt64)
 	return new(r.getLog()), nil
 }
 
 // EndRead lets the pins end, unless another BeginRead follows soon.
 func (r *Reader) EndRead() {
-	r.readDeadline.Get().Store(0)
+	r.readDeadline.Store(0)
 	r.endUse()
 }
 

@@ -17,28 +17,25 @@ static uint64_t compute_hash(uint64_t key_namespace, uint64_t block) {
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset) {
     uint64_t block = offset / BLOCK_SIZE, hash = compute_hash(key_namespace, block);
-    uint64_t partition = hash & ((1 << cache->partition_bits) - 1);
-    char *region = (char *)cache - cache->own_offset;
-    int32_t *buckets = (int32_t *)(region + cache->bucket_offset) + partition * cache->bucket_count;
-    picket_cache_entry *entries =
-        (picket_cache_entry *)(region + cache->entry_offset) + partition * cache->entry_count;
+    picket_cache_partition *partition =
+        &cache->partitions[hash & ((1 << cache->partition_bits) - 1)];
     uint64_t bucket = hash >> cache->partition_bits & (cache->bucket_count - 1);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        uint32_t version = LOAD(cache->versions[partition][0]) & ~1;
-        for (int32_t slot = LOAD(buckets[bucket]);
-             LOAD(cache->versions[partition][0]) == version;) {
+        uint32_t version = LOAD(*partition->version) & ~1;
+        for (int32_t slot = LOAD(partition->buckets[bucket]);
+             LOAD(*partition->version) == version;) {
             if (slot == 0) {
                 return BLOCK_MISSING;
             }
-            picket_cache_entry *entry = &entries[slot];
+            picket_cache_entry *entry = &partition->entries[slot];
             if (LOAD(entry->key_block) != block || LOAD(entry->key_namespace) != key_namespace) {
                 slot = LOAD(entry->next_in_bucket);
                 continue;
             }
             uint64_t start = ((uint64_t)(slot - 1) << cache->partition_bits) * BLOCK_SIZE;
-            memcpy(data, region + partition * BLOCK_SIZE + start + offset % BLOCK_SIZE, size);
+            memcpy(data, partition->memory + start + offset % BLOCK_SIZE, size);
             __atomic_thread_fence(__ATOMIC_ACQUIRE);
-            if (LOAD(cache->versions[partition][0]) == version) {
+            if (LOAD(*partition->version) == version) {
                 int8_t priority = LOAD(entry->priority);
                 if (priority < MAX_PRIORITY) {
                     __atomic_store_n(&entry->priority, priority + 1, __ATOMIC_RELAXED);

@@ -4,7 +4,7 @@
 
 #include <stdint.h>
 
-// These have the layouts of blockcache's entry and SharedIndex.
+// These have the layouts of blockcache's entry, SharedPartition and SharedIndex.
 typedef struct {
     uint64_t key_namespace, key_block;
     int32_t next, next_in_bucket;
@@ -12,8 +12,15 @@ typedef struct {
 } picket_cache_entry;
 
 typedef struct {
-    uint32_t versions[64][16];
-    uint64_t partition_bits, bucket_count, entry_count, own_offset, bucket_offset, entry_offset;
+    uint32_t *version;
+    int32_t *buckets;
+    picket_cache_entry *entries;
+    const char *memory;
+} picket_cache_partition;
+
+typedef struct {
+    picket_cache_partition *partitions;
+    uint64_t partition_bits, bucket_count;
 } picket_cache_index;
 
 enum { PRIORITY_PREFETCHED = -1, MAX_PRIORITY = 3 };

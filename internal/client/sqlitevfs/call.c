@@ -34,9 +34,7 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
     if (picket_is_forked(vfs)) {
         return ABI_IOERR;
     }
-    const char *failure = picket_agent_socket_path != NULL && !picket_are_calls_direct()
-                              ? NULL
-                              : picket_prepare_handoff();
+    const char *failure = picket_prepare_handoff();
     if (failure != NULL) {
         report_error(vfs, ABI_IOERR, failure, strlen(failure) + 1);
         return ABI_IOERR;
@@ -48,11 +46,7 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
     request.queue = call->queue;
     request.queue_capacity = call->queue_capacity;
     request.log_size = 0;
-    if (picket_agent_socket_path != NULL && !picket_are_calls_direct()) {
-        picket_call_agent(&request, call->queue_size);
-    } else {
-        picket_run_request(&request, call->has_successor);
-    }
+    picket_run_request(&request, call->has_successor);
     if (request.code == ABI_OK && call->result != NULL) {
         *call->result = request.message.result;
     }

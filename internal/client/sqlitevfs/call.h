@@ -22,7 +22,7 @@ typedef struct {
     picket_frame_header frame;
     const void *payload; // The engine writes it for a read.
     void *queue;
-    int queue_capacity, queue_size;
+    int queue_capacity;
     abi_int64 *result;            // Unless it is NULL, it is set after a success.
     picket_shared_memory *memory; // Likewise, for OP_OPEN.
     bool has_successor;           // Another call is about to follow.

@@ -50,9 +50,7 @@ picket_vfs *picket_get_current_vfs(picket_vfs *registered) {
         return registered;
     }
     pthread_mutex_lock(&restart_mutex);
-    if (picket_agent_socket_path != NULL) {
-        runtime_fork_count = fork_count;
-    } else if (picket_is_inherited(NULL) && picket_restart_runtime != NULL) {
+    if (picket_is_inherited(NULL) && picket_restart_runtime != NULL) {
         picket_request_queue *queue = picket_restart_runtime();
         if (queue != NULL) {
             picket_current_queue = queue;

@@ -165,10 +165,6 @@ typedef struct {
     abi_int64 spill; // The handle.
 } picket_journal;
 
-// agent.c
-extern const char *picket_agent_socket_path;
-void picket_call_agent(picket_request *request, int queue_size);
-
 // handoff.c
 extern picket_request_queue *picket_current_queue;
 int64_t picket_read_boot_time(void);

@@ -115,9 +115,6 @@ void picket_start_request(picket_request *request) {
     if (picket_are_calls_direct()) {
         picketServeRequest(request);
         request->state = REQUEST_COMPLETE;
-    } else if (picket_agent_socket_path != NULL) {
-        picket_call_agent(request, 0);
-        request->state = REQUEST_COMPLETE;
     } else {
         submit_request(request);
     }

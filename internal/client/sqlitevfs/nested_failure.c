@@ -152,7 +152,6 @@ int picket_call_file(picket_file *file, picket_call *call) {
     call->handle = file->handle;
     // OP_PASS_LOCK then follows a commit.
     call->has_successor |= LOAD(file->shared->queue.length) != 0;
-    call->queue_size = file->state->queue_size;
     call->queue = file->queue;
     call->queue_capacity = file->queue_capacity;
     int code = picket_call_engine(file->vfs, call), primary_code = code & 0xff;

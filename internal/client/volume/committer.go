@@ -127,7 +127,7 @@ func (c *committer) cacheChanges(changes []change) {
 	for index := range changes {
 		blocks = append(blocks, changes[index].Index)
 	}
-	c.state.cache.PrepareLookups(c.state.namespace.Get().Load(), blocks)
+	c.state.cache.PrepareLookups(c.state.namespace.Load(), blocks)
 	for index := range changes {
 		c.cacheChange(&changes[index])
 	}

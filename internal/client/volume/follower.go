@@ -129,7 +129,7 @@ func (s *committedState) followLog(log *quorum.Recovery) (hasChanged bool, err e
 		}
 		current.addRecord(records[index].Position, content)
 	}
-	s.size.Get().Store(int64(current.head.Size))
+	s.size.Store(int64(current.head.Size))
 	return current.head != previousHead, nil
 }
 

@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 // SharedState lets code outside the Go runtime read a volume's cached blocks, until Close.
@@ -18,7 +16,7 @@ type SharedState struct {
 
 // GetSharedState returns addresses that stay the same for the life of v.
 func (v *Volume) GetSharedState() SharedState {
-	return SharedState{v.state.cache.GetSharedIndex(), v.state.namespace.Get(), sharedmemory.New[atomic.Uint64](), v.state.size.Get(), v.session.GetReadDeadline()}
+	return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size, v.session.GetReadDeadline()}
 }
 
 // PeekAt reports whether it has filled p from the cache alone. It counts as no read.

@@ -8,8 +8,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 // committedState is the committed content that a volume has in memory: the memtable and the cached blocks.
@@ -17,9 +15,9 @@ type committedState struct {
 	manager *Manager
 	cache   *blockcache.Cache
 	// namespace changes only under mutex.
-	namespace sharedmemory.Lazy[atomic.Uint64]
+	namespace atomic.Uint64
 	// size is memtable.head.Size. It is stored after the cache has a commit's blocks.
-	size sharedmemory.Lazy[atomic.Int64]
+	size atomic.Int64
 
 	// isFollowing keeps the memtable of a reader out of the budget, because no checkpoint of this process can free it.
 	isFollowing bool
@@ -40,8 +38,8 @@ func (s *committedState) recoverState(d *database, recovery *quorum.Recovery) (e
 		return err
 	}
 	s.manager.adjustOpenCount(s.cache, 1)
-	s.namespace.Get().Store(s.manager.acquireNamespace(d.name, recovery))
-	s.size.Get().Store(int64(s.memtable.head.Size))
+	s.namespace.Store(s.manager.acquireNamespace(d.name, recovery))
+	s.size.Store(int64(s.memtable.head.Size))
 	s.accountMemtable(0, s.memtable.memorySize)
 	return nil
 }
@@ -59,13 +57,13 @@ func (s *committedState) releaseResources() (final wire.Checkpoint, head wire.Po
 	return final, head
 }
 
-func (s *committedState) getSize() int64 { return s.size.Get().Load() }
+func (s *committedState) getSize() int64 { return s.size.Load() }
 
 // addRecordLocked requires that the cache already has the record's blocks, or lacks them.
 func (s *committedState) addRecordLocked(position wire.Position, content commit) (isFirstRecord bool) {
 	previousSize := s.memtable.memorySize
 	s.memtable.addRecord(position, content)
-	s.size.Get().Store(int64(position.Size))
+	s.size.Store(int64(position.Size))
 	s.accountMemtable(previousSize, s.memtable.memorySize)
 	return previousSize == 0
 }
@@ -106,7 +104,7 @@ func (s *committedState) accountMemtable(previousSize, size int64) {
 }
 
 func (s *committedState) getKey(block uint64) blockcache.Key {
-	return blockcache.Key{Namespace: s.namespace.Get().Load(), Block: block}
+	return blockcache.Key{Namespace: s.namespace.Load(), Block: block}
 }
 
 func (s *committedState) dropCache() {
@@ -115,4 +113,4 @@ func (s *committedState) dropCache() {
 	s.dropCacheLocked()
 }
 
-func (s *committedState) dropCacheLocked() { s.namespace.Get().Store(s.manager.lastNamespace.Add(1)) }
+func (s *committedState) dropCacheLocked() { s.namespace.Store(s.manager.lastNamespace.Add(1)) }

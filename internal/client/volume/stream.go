@@ -17,7 +17,7 @@ type blockStream struct {
 
 // PrepareWrites prepares the processor's cache for comparing blocks with their committed content.
 func (v *Volume) PrepareWrites(blocks []uint64) {
-	v.state.cache.PrepareLookups(v.state.namespace.Get().Load(), blocks)
+	v.state.cache.PrepareLookups(v.state.namespace.Load(), blocks)
 }
 
 // StreamBlock is WriteAt for one whole block that can continue the stream, and so needs

@@ -151,7 +151,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.reader.readAhead.waitForRequests()
 
 	final, head := v.state.releaseResources()
-	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.state.namespace.Get().Load(), position: v.session.MoveLogHome(head)})
+	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.state.namespace.Load(), position: v.session.MoveLogHome(head)})
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc
