@@ -29,6 +29,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags, printReports := addShapeFlags(command), addReportFlag(command)
 	command.Flags().BoolVar(&flags.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
+	command.Flags().IntVar(&flags.ConnectionCount, "connections", 0, "connections to each database, which share its arrivals (default one)")
 	fault := command.Flags().String("fault", "", "repeat the last phase while its busiest node has this `fault`: pause, kill, or the directory of a cgroup to move it to")
 	nodeCgroup := command.Flags().String("node-cgroup", "", "move all nodes to the cgroup with this `directory`, to limit their page cache")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

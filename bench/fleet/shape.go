@@ -31,6 +31,7 @@ var shapes = map[string]string{
 	"large":       largeFlags + " rows=460000",
 	"large-index": largeFlags + " rows=280000 workload=index",
 	"lone":        "databases=1",
+	"pool":        "databases=1 connections=8 rate=400",
 	"wide":        "databases=1 workload=wide rows=100000",
 	"cold":        "databases=1 workload=cold rows=100000",
 	"reopen":      "databases=1 workload=reopen",
@@ -75,7 +76,7 @@ func (f *shapeFlags) listPhases(shape string) ([]bench.Options, error) {
 	for setting := range strings.FieldsSeq(shapes[shape]) {
 		if name, value, _ := strings.Cut(setting, "="); !f.command.Flags().Changed(name) {
 			if err := f.command.Flags().Set(name, value); err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%s does not support SHAPE %q: %w", f.command.CommandPath(), shape, err)
 			}
 		}
 	}

@@ -66,12 +66,29 @@ func TestHostVerifiesEachWorkload(t *testing.T) {
 	}
 }
 
+func TestPoolSharesArrivalsAndVerifiesEachConnection(t *testing.T) {
+	t.Parallel()
+	fleetPath := buildPrograms(t, harness.BuildExtension(t))
+	for _, flags := range []string{"", "--driver"} {
+		reports, err := collectReports(t, fleetPath, "run pool --databases 2 --rows 100 --rate 100 --seed 1 --warmup 0s --duration 500ms --phase=--journal-mode=wal --phase= "+flags)
+		require.NoError(t, err)
+		require.Len(t, reports, 2)
+		for _, report := range reports {
+			require.Equal(t, []int{8, 2}, []int{report.ConnectionCount, report.VerifiedCount})
+			require.Positive(t, report.CommitCount)
+			require.Less(t, report.CommitCount, int64(150), "the schedules have about 100 transactions")
+		}
+	}
+}
+
 func TestHostDetectsLostCommits(t *testing.T) {
 	t.Parallel()
 	fleetPath := buildPrograms(t, harness.BuildPatchedExtension(t, harness.Patch{
 		Path: "internal/client/volume/transaction.go", Function: "Commit", Statement: "if t.committer.state.getSize() > 0 { t.Rollback(); return nil }",
 	}))
-	reports, err := collectReports(t, fleetPath, "run lone --rows 100 --warmup 0s --duration 300ms")
-	require.Error(t, err)
-	require.Equal(t, []string{"1 databases are not verified"}, reports[0].Problems)
+	for _, shape := range []string{"lone", "pool"} {
+		reports, err := collectReports(t, fleetPath, "run "+shape+" --rows 100 --warmup 0s --duration 300ms")
+		require.Error(t, err)
+		require.Equal(t, []string{"1 databases are not verified"}, reports[0].Problems)
+	}
 }

@@ -18,16 +18,18 @@ static uint64_t mix_bits(uint64_t value) {
     return value ^ value >> 31;
 }
 
-static uint64_t draw_bits(database *d) { return mix_bits(d->random_state += 0x9e3779b97f4a7c15); }
+static uint64_t draw_bits(uint64_t *random_state) {
+    return mix_bits(*random_state += 0x9e3779b97f4a7c15);
+}
 
 // Returns a value in [0, 1).
-double draw_fraction(database *d) { return (draw_bits(d) >> 11) * 0x1p-53; }
+double draw_fraction(uint64_t *random_state) { return (draw_bits(random_state) >> 11) * 0x1p-53; }
 
 static int64_t draw_key(database *d, const double *key_weights) {
     if (key_weights == NULL) {
-        return draw_bits(d) % d->key_count;
+        return draw_bits(&d->random_state) % d->key_count;
     }
-    double weight = draw_fraction(d) * key_weights[d->key_count - 1];
+    double weight = draw_fraction(&d->random_state) * key_weights[d->key_count - 1];
     int64_t rank = 0;
     for (int count = d->key_count; count > 1; count -= count / 2) {
         rank += key_weights[rank + count / 2 - 1] < weight ? count / 2 : 0;
@@ -147,6 +149,10 @@ static bool update_commit_count(database *d) {
     if (l->open_time == 0) {
         l->inherited_count = count;
         l->open_time = read_time();
+    } else if (d->pool != NULL) {
+        // count includes the other connections' commits. If a failed commit was stored, the
+        // verification fails, as the run does anyway after an error.
+        l->attempted = l->acknowledged;
     } else if (count == l->attempted.values[COMMIT_COUNT]) {
         l->acknowledged = l->attempted;
     } else if (count == l->acknowledged.values[COMMIT_COUNT]) {
@@ -240,7 +246,7 @@ bool run_transaction(database *d, const task *t) {
         if (parameter_count >= 2) {
             unsigned char payload[PAYLOAD_SIZE];
             for (int offset = 0; offset < PAYLOAD_SIZE; offset++) {
-                payload[offset] = 'a' + draw_bits(d) % 26;
+                payload[offset] = 'a' + draw_bits(&d->random_state) % 26;
             }
             d->ledger->attempted.values[PAYLOAD_HASH_SUM] += hash_bytes(payload, PAYLOAD_SIZE);
             sqlite3_bind_text(statement, 2, (char *)payload, PAYLOAD_SIZE, SQLITE_TRANSIENT);

@@ -1,6 +1,5 @@
 // A load generator that uses Picket as a C application does: through libpicket.so, with one thread
-// and one connection for each database. internal/admin/bench supplies its SQL and merges its
-// results.
+// for each connection. internal/admin/bench supplies its SQL and merges its results.
 #ifndef PICKET_BENCH_HOST_H
 #define PICKET_BENCH_HOST_H
 
@@ -41,6 +40,14 @@ typedef struct {
     int64_t count, capacity;
 } sample_list;
 
+// The arrivals that the connections to one database share.
+typedef struct {
+    pthread_mutex_t mutex;
+    uint64_t random_state;
+    int64_t start_time;  // That of the load to which period_count belongs.
+    double period_count; // The latest arrival that a connection has taken, in mean periods.
+} connection_pool;
+
 typedef struct database database;
 
 typedef struct task {
@@ -63,6 +70,7 @@ struct database {
     int key_count;
     bool reopens;
     ledger *ledger;
+    connection_pool *pool; // NULL for the only connection to a database.
 
     sqlite3 *connection;
     sqlite3_stmt *statements[MAX_STATEMENT_COUNT];
@@ -90,7 +98,7 @@ bool execute_text(database *d, const task *t);
 bool scan_database(database *d, const task *t);
 bool run_transaction(database *d, const task *t);
 int64_t read_status_field(database *d, const char *label);
-double draw_fraction(database *d);
+double draw_fraction(uint64_t *random_state);
 
 // load.c
 int64_t read_clock(int clock_id);

@@ -49,11 +49,27 @@ void record_failure(database *d) {
 }
 
 // Returns the time to the next arrival, in mean periods.
-static double draw_period_count(database *d, const task *t, bool is_first) {
+static double draw_period_count(uint64_t *random_state, const task *t, bool is_first) {
     if (t->is_poisson) {
-        return -log1p(-draw_fraction(d));
+        return -log1p(-draw_fraction(random_state));
     }
-    return is_first ? draw_fraction(d) : 1;
+    return is_first ? draw_fraction(random_state) : 1;
+}
+
+// Returns the first arrival that no connection has taken, in mean periods from the start.
+static double take_arrival(database *d, const task *t, double previous_arrival) {
+    connection_pool *pool = d->pool;
+    if (pool == NULL) {
+        return previous_arrival + draw_period_count(&d->random_state, t, previous_arrival == 0);
+    }
+    pthread_mutex_lock(&pool->mutex);
+    bool is_first = pool->start_time != t->start_time;
+    double arrival =
+        (is_first ? 0 : pool->period_count) + draw_period_count(&pool->random_state, t, is_first);
+    pool->start_time = t->start_time;
+    pool->period_count = arrival;
+    pthread_mutex_unlock(&pool->mutex);
+    return arrival;
 }
 
 // Samples the transactions that start within the measurement. Latency counts from the scheduled
@@ -75,7 +91,7 @@ bool generate_load(database *d, const task *t) {
         }
         int64_t scheduled_start = now;
         if (t->rate > 0) {
-            period_count += draw_period_count(d, t, period_count == 0);
+            period_count = take_arrival(d, t, period_count);
             scheduled_start = (l->open_time > t->start_time ? l->open_time : t->start_time) +
                               (int64_t)fmin(period_count / t->rate * nanoseconds_per_second,
                                             t->end_time - t->start_time);

@@ -2,11 +2,15 @@
 //
 //   add SEED KEY_COUNT REOPENS URI CONNECTION_SCRIPT FILL_SCRIPT EVICTION_SCRIPT
 //       TRANSACTION_SCRIPT TOTALS_QUERY COUNT_QUERY
+//   pool CONNECTION_COUNT
 //   collect
 //
-// "add" starts the thread of the next database. "collect" writes the process's CPU time and context
-// switches to standard output, and then each database's sample count and new samples, in the
-// machine's byte order. The other commands queue a task for the database with INDEX:
+// "add" starts the thread of the next database. "pool" declares the last CONNECTION_COUNT of them,
+// which have had no task, as connections to one database that share its arrivals.
+//
+// "collect" writes the process's CPU time and context switches to standard output, and then each
+// database's sample count and new samples, in the machine's byte order. The other commands queue a
+// task for the database with INDEX:
 //
 //   fill|open|close|scan INDEX
 //   journal INDEX MODE
@@ -104,6 +108,19 @@ static void add_database(void) {
     databases[database_count++] = d;
     pthread_t thread;
     require_condition(pthread_create(&thread, NULL, run_thread, d) == 0, "cannot create a thread");
+}
+
+static void create_pool(void) {
+    int connection_count = atoi(read_field());
+    require_condition(connection_count > 0 && connection_count <= database_count,
+                      "expected a CONNECTION_COUNT of at most the added databases");
+    connection_pool *pool = require_memory(malloc(sizeof *pool));
+    *pool = (connection_pool){.mutex = PTHREAD_MUTEX_INITIALIZER,
+                              .random_state =
+                                  ~databases[database_count - connection_count]->random_state};
+    for (int index = database_count - connection_count; index < database_count; index++) {
+        databases[index]->pool = pool;
+    }
 }
 
 // Databases with equal arguments share the result.
@@ -228,6 +245,8 @@ int main(int argument_count, char **arguments) {
         const char *command = read_field();
         if (strcmp(command, "add") == 0) {
             add_database();
+        } else if (strcmp(command, "pool") == 0) {
+            create_pool();
         } else if (strcmp(command, "collect") == 0) {
             write_samples();
         } else {

@@ -27,6 +27,9 @@ type Database struct {
 	connection *sql.Conn
 	statements [statementCount]*sql.Stmt
 
+	// peers are the other connections of the pool. Their digests have only their own changes.
+	peers []*Database
+
 	isCreated bool
 	// attempted differs from acknowledged by the commit that is in flight or has failed.
 	attempted, acknowledged Digest
@@ -74,7 +77,7 @@ func (d *Database) openConnection() (err error) {
 	if d.connection, err = d.pool.Conn(context.Background()); err != nil {
 		return errors.Join(err, d.pool.Close())
 	}
-	if script := d.options.formatCacheScript(); script != "" {
+	if script := d.options.formatConnectionScript(); script != "" {
 		if _, err := d.connection.ExecContext(context.Background(), script); err != nil {
 			return err
 		}
@@ -91,7 +94,7 @@ func (d *Database) Close() error {
 	if d.connection == nil {
 		return nil
 	}
-	var errs []error
+	errs := []error{d.closePeers()}
 	for _, statement := range d.statements {
 		if statement != nil {
 			errs = append(errs, statement.Close())

@@ -38,7 +38,7 @@ func listDatabaseFields(options *Options, uri string, seed uint64) []any {
 		keyCount = options.getWideStride()
 	}
 	return []any{
-		seed, keyCount, options.Workload == WorkloadReopen, uri, options.formatCacheScript(), strings.Join(options.listPreloadScripts(), ";"),
+		seed, keyCount, options.Workload == WorkloadReopen, uri, options.formatConnectionScript(), strings.Join(options.listPreloadScripts(), ";"),
 		options.formatEvictionScript(), strings.Join(statements, ";"), formatTotalsQuery(options), formatCountQuery(options),
 	}
 }
@@ -74,20 +74,29 @@ func (w hostWorker) runStep(ctx context.Context, request *workerRequest, respons
 			w.AddDatabase(options, options.FormatURI(index), index).QueueTask(TaskFill)
 		}
 	case stepConfigure:
+		if err := w.runPeerTasks(ctx, TaskClose); err != nil {
+			return err
+		}
 		w.QueueTasks(TaskSetJournalMode, options.JournalMode)
+		return cmp.Or(w.WaitForTasks(ctx), w.runPeerTasks(ctx, TaskOpen))
 	case stepGenerateLoad:
 		return w.generateLoad(ctx, request, &response.ProcessResult)
 	case stepVerify:
-		w.QueueTasks(TaskScan)
+		if err := w.runPeerTasks(ctx, TaskClose); err != nil {
+			return err
+		}
+		for _, pool := range w.listPools() {
+			pool[0].QueueTask(TaskScan)
+		}
 		defer func() { response.VerifiedCount = w.countVerified() }()
 	}
 	return w.WaitForTasks(ctx)
 }
 
 func (w hostWorker) countVerified() (count int) {
-	for _, database := range w.ListDatabases() {
-		if err := VerifyLedgers([]Ledger{database.ReadLedger()}); err != nil {
-			fmt.Fprintf(os.Stderr, "database %d: %v\n", database.Index, err)
+	for _, pool := range w.listPools() {
+		if err := VerifyLedgers([]Ledger{pool.mergeLedgers()}); err != nil {
+			fmt.Fprintf(os.Stderr, "database %d: %v\n", pool[0].Index, err)
 		} else {
 			count++
 		}
@@ -116,8 +125,8 @@ func (w hostWorker) generateLoad(ctx context.Context, request *workerRequest, re
 	waitErr := w.WaitForTasks(ctx)
 	_, err := collectSamplesAt(options.Duration)
 	result.Intervals, result.CPUTime, result.ContextSwitchCount = latencies.ExportIntervals(), final.CPUTime-initial.CPUTime, final.ContextSwitchCount-initial.ContextSwitchCount
-	for _, database := range w.ListDatabases() {
-		if database.ReadLedger().ErrorCount > 0 {
+	for _, pool := range w.listPools() {
+		if pool.mergeLedgers().ErrorCount > 0 {
 			result.FailedCount++
 		}
 	}

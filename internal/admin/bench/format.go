@@ -67,6 +67,9 @@ func (o *Options) describeLoad() string {
 	if o.Rate > 0 && o.IsPoisson {
 		parts = append(parts, "Poisson arrivals")
 	}
+	if o.hasPools() {
+		parts = append(parts, fmt.Sprintf("%d connections per database", o.ConnectionCount))
+	}
 	if o.DatabaseSkew > 0 || o.ProcessSkew > 0 {
 		parts = append(parts, fmt.Sprintf("database skew %g, process skew %g", o.DatabaseSkew, o.ProcessSkew))
 	}

@@ -55,9 +55,11 @@ type Host struct {
 // HostDatabase is one thread of a Host. It runs its tasks in order.
 type HostDatabase struct {
 	// Index is the argument of AddDatabase.
-	Index           int
-	host            *Host
-	threadIndex     int
+	Index       int
+	host        *Host
+	threadIndex int
+	// connectionIndex counts the threads of one database, which are consecutive.
+	connectionIndex int
 	workload        Workload
 	queuedTaskCount atomic.Int64
 }
@@ -132,17 +134,28 @@ func (h *Host) sendCommandLocked(name string, fields ...any) {
 	_, _ = h.input.Write(message) // It fails only after the process has exited, which CheckRunning reports.
 }
 
-// AddDatabase starts a thread for the workload of options on the database at uri.
+// AddDatabase starts a thread with the workload of options for each connection to the database at uri, and returns the first.
 func (h *Host) AddDatabase(options *Options, uri string, index int) *HostDatabase {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	database := &HostDatabase{Index: index, host: h, threadIndex: len(h.databases), workload: options.Workload}
+	first := h.addConnectionLocked(options, uri, index, 0)
+	if options.hasPools() {
+		for connectionIndex := 1; connectionIndex < options.ConnectionCount; connectionIndex++ {
+			h.addConnectionLocked(options, uri, index, connectionIndex)
+		}
+		h.sendCommandLocked("pool", options.ConnectionCount)
+	}
+	return first
+}
+
+func (h *Host) addConnectionLocked(options *Options, uri string, index, connectionIndex int) *HostDatabase {
+	database := &HostDatabase{Index: index, host: h, threadIndex: len(h.databases), connectionIndex: connectionIndex, workload: options.Workload}
 	h.databases = append(h.databases, database)
-	h.sendCommandLocked("add", listDatabaseFields(options, uri, options.Seed<<24+uint64(index))...)
+	h.sendCommandLocked("add", listDatabaseFields(options, uri, options.Seed<<24+uint64(index+connectionIndex*options.DatabaseCount))...)
 	return database
 }
 
-// ListDatabases returns the results of AddDatabase. The caller must not modify the slice.
+// ListDatabases returns the threads that AddDatabase has started. The caller must not modify the slice.
 func (h *Host) ListDatabases() []*HostDatabase {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -42,6 +42,8 @@ type Options struct {
 	Workload      Workload `json:"workload"`
 	DatabaseCount int      `json:"databases"`
 	ProcessCount  int      `json:"processes"`
+	// ConnectionCount is the size of each database's connection pool, or 0 for one connection.
+	ConnectionCount int `json:"connections,omitempty"`
 	// RowCount is the number of rows that each database starts with.
 	RowCount    int    `json:"rows"`
 	JournalMode string `json:"journal_mode"`
@@ -88,6 +90,7 @@ func (o *Options) Validate() error {
 		{"workload", o.Workload, slices.Contains([]Workload{WorkloadSmall, WorkloadReopen, WorkloadIndex, WorkloadWide, WorkloadRead, WorkloadCold}, o.Workload), workloadNames},
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
+		{"connections", o.ConnectionCount, o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, fmt.Sprintf("1 to %d", maxConnectionCount)},
 		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},
 		{"rows", o.RowCount, o.Workload != WorkloadWide || o.RowCount >= MinWideRowCount, fmt.Sprintf("at least %d for workload wide", MinWideRowCount)},
 		{"rate", o.Rate, isWithin(o.Rate, 1e6), "0 to 1000000"},

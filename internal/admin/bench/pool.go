@@ -34,7 +34,11 @@ func (w driverWorker) runStep(ctx context.Context, request *workerRequest, respo
 	if err := w.requests.Encode(request); err != nil {
 		return err
 	}
-	return w.responses.Decode(response)
+	err := w.responses.Decode(response)
+	if err == nil && request.Options.hasPools() && !response.SupportsPools {
+		return fmt.Errorf("--connections is %d, but %s has no connection pools; use a later build, or the extension", request.Options.ConnectionCount, w.command.Path)
+	}
+	return err
 }
 
 func (w driverWorker) Close() error {

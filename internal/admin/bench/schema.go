@@ -13,12 +13,15 @@ const (
 	scanCacheScript = "PRAGMA cache_size = -131072"
 )
 
-// formatCacheScript returns the statement that sizes a new connection's page cache, or "".
-func (o *Options) formatCacheScript() string {
-	if o.CacheKiB == 0 {
-		return ""
+// formatConnectionScript returns the statements that configure a new connection, or "".
+func (o *Options) formatConnectionScript() (script string) {
+	if o.hasPools() {
+		script = fmt.Sprintf("PRAGMA busy_timeout = %d;", poolBusyTimeout.Milliseconds())
 	}
-	return fmt.Sprintf("PRAGMA cache_size = -%d", o.CacheKiB)
+	if o.CacheKiB != 0 {
+		script += fmt.Sprintf("PRAGMA cache_size = -%d", o.CacheKiB)
+	}
+	return script
 }
 
 // listPreloadScripts returns one transaction for each preloadRowCount rows. They may be repeated after an error.

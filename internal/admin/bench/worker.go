@@ -43,6 +43,8 @@ type workerResponse struct {
 	// ProcessResult answers the request to generate load, and VerifiedCount that to verify.
 	ProcessResult
 	VerifiedCount int
+	// SupportsPools is false in the responses of release 0.2.1, which ignores Options.ConnectionCount.
+	SupportsPools bool
 }
 
 type worker struct {
@@ -77,7 +79,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 		case <-ctx.Done():
 			return w.cleanUp()
 		case request := <-requests:
-			var response workerResponse
+			response := workerResponse{SupportsPools: true}
 			if err := steps[request.Step](ctx, &request, &response); err != nil {
 				response.Error = err.Error()
 			}
@@ -116,7 +118,7 @@ func (w *worker) setUp(ctx context.Context, request *workerRequest, _ *workerRes
 
 func (w *worker) configureLoad(ctx context.Context, request *workerRequest, _ *workerResponse) error {
 	w.options, w.keys, w.schedules = request.Options, *NewKeySampler(&request.Options), createSchedules(&request.Options, request.WorkerIndex)
-	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.setJournalMode() })
+	return w.visitDatabases(ctx, setUpConcurrency, func(_ context.Context, _ int, d *Database) error { return d.configurePool() })
 }
 
 func (w *worker) generateLoad(ctx context.Context, request *workerRequest, response *workerResponse) error {
@@ -127,7 +129,9 @@ func (w *worker) generateLoad(ctx context.Context, request *workerRequest, respo
 	defer timer.Stop()
 	latencies := &Timeline{IntervalLength: w.options.TimelineInterval}
 	if err := w.visitDatabases(ctx, len(w.databases), func(ctx context.Context, index int, d *Database) error {
-		return w.runTransactions(ctx, d, w.schedules[index], startTime, latencies)
+		return d.runPool(ctx, w.schedules[index], func(ctx context.Context, connection *Database, takeArrival func() float64) error {
+			return w.runTransactions(ctx, connection, takeArrival, startTime, latencies)
+		})
 	}); err != nil {
 		return err
 	}
@@ -140,13 +144,13 @@ func (w *worker) generateLoad(ctx context.Context, request *workerRequest, respo
 }
 
 // runTransactions runs every transaction that is scheduled before the end of the measurement, however late, unless Options.EndsOnTime is set.
-func (w *worker) runTransactions(ctx context.Context, d *Database, schedule schedule, startTime time.Time, latencies *Timeline) error {
+func (w *worker) runTransactions(ctx context.Context, d *Database, takeArrival func() float64, startTime time.Time, latencies *Timeline) error {
 	sleepUntil(ctx, startTime)
 	for ctx.Err() == nil {
 		now, loadEnd := time.Since(startTime), w.options.Warmup+w.options.Duration
 		startSeconds := now.Seconds()
 		if w.options.Rate > 0 {
-			startSeconds = schedule.drawStartSeconds(d.random)
+			startSeconds = takeArrival()
 		}
 		if startSeconds >= loadEnd.Seconds() || w.options.EndsOnTime && now >= loadEnd {
 			return nil
