@@ -43,10 +43,43 @@ A test runs a competing pass or prune before each bucket operation of another. I
 
 A service's lease on a name without a database looked like an interrupted import once the service was killed. It now stores a tombstone first.
 
+## Absence, identity and stalled writers
+
+- Each missing database was recorded as deleted. After the cluster was emptied, one pass and one prune erased the only copy. A deletion now needs an unbroken history, and a tombstone or a floor.
+  Neither suffices alone: other names raise a group's floor, and a restore of disks within one tick breaks no history. An application can also create an empty database under the old name, so the first timeline identifies the cluster.
+- A name that was cloned again from its template got an increment of 8 KiB. The deleted rows then stayed for as long as it was idle, because only a change checked the age of the base.
+  The nodes now report the last LSN without a database, and idle databases are checked daily. That LSN is not stored: a stored identity changes the checkpoint's format, and should be one that the owner knows too, for the log.
+- The stalled writer did damage a retained point. A prune with a longer retention took its point as the oldest, and deleted the layer of the same number that later points use. A prune now also reads the next manifest.
+  Two writers that stall at consecutive numbers could still do that.
+
+## Cost at scale
+
+A pass for one changed row of 1.9 GiB, with warm caches, took 0.11 s of CPU on the nodes and 0.13 s in the command (20 passes, less 20 rounds without one).
+The table extrapolates that to 40,000 busy databases of 25 GB on 120 nodes, at 40 passes a second, which is a point every 17 minutes.
+
+| Cost | For each pass | For the fleet |
+|---|---|---|
+| Checksums, from the nodes and again from the bucket | 49 MB, in 24 to 55 requests to the bucket | 2 GB/s each, and 1,000 to 2,200 requests/s |
+| Table pages that the nodes read | 100 MB | 33 MB/s for each node |
+| CPU of the comparison | 1.4 s on the nodes, 1.6 s in the service | Half a core for each node, and 64 cores of services |
+| Changed blocks, if each of 50 to 400 commits/s changes another one | 0.2 to 1.6 GB | 8 to 64 GB/s, in 600 to 4,000 uploads/s, and as much again for new bases |
+
+So the changed blocks cost 4 to 33 times the comparison, unless the changes are clustered. Passes at this pace miss the target of 200 uploads/s. A cheaper comparison would not help; the log must make passes rare.
+
+On five nodes with tmpfs, 16 databases of 22 MiB each committed 200 times a second for 15 s, alternately without and with a service:
+
+| Pair | Storage CPU per commit, µs | p99, ms | Service CPU, s |
+|---|---|---|---|
+| 1 | 331, 361 | 8.7, 21.4 | 2.9 |
+| 2 | 293, 310 | 11.7, 28.7 | 5.3 |
+| 3 | 267, 272 | 206.6, 14.7 | 2.9 |
+
+Storage CPU rose 1.02 to 1.09 times. Other jobs kept the machine 74 to 99% busy, so the limit of 1.1 for p99 is undecided. A round starts 16 passes at once, which may explain the first two pairs.
+
 ## Requests
 
 Two services backed up 4,000 changing databases of about 90 KiB to a directory. They created 17,916 objects in 110 s, or 163 a second, which is their shared limit of 40 passes a second with four objects each.
 That rate does not depend on the number of databases, but a pass adds one object for each further 16 MiB of changes. It also makes two listings, and reads the manifest and the indexes of each layer.
 `restore --all` was killed after 2,392 of those databases, and its repetition restored the other 1,608.
 
-All times are from a 32-core VM with a load average of 28 to 78, and decide nothing.
+All times are from a 32-core VM with a load average of 18 to 82, and decide nothing.
