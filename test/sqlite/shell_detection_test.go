@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestRenamedShellStoresNothingAfterAFailedOpen(t *testing.T) {
@@ -38,6 +40,19 @@ func TestLimitedShellStoresNothingAfterAFailedOpen(t *testing.T) {
 		require.Error(t, err, limitCommand)
 		require.NotContains(t, string(output), "stored", limitCommand)
 	}
+}
+
+func TestRenamedAndLimitedShellReportsAFailedOpen(t *testing.T) {
+	t.Parallel()
+	shellPath := filepath.Join(t.TempDir(), "console")
+	require.NoError(t, os.Symlink(harness.RequireTool(t, "sqlite3"), shellPath))
+	shell := harness.NewCommand(t, shellPath)
+	shell.Stdin = strings.NewReader(".limit vdbe_op 100\n.load " + harness.BuildExtension(t) + "\n.open file:orders?mode=invalid&vfs=picket\nPRAGMA user_version=1;\n")
+	var violation error
+	if shell.Run() == nil {
+		violation = errors.New("the shell exits with 0 after a write to a temporary database, expected an error")
+	}
+	knownbug.ExpectFailure(t, "a renamed shell with limits", violation)
 }
 
 func TestProgramWithTheShellsNameContinuesAfterAFailedOpen(t *testing.T) {
