@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -22,7 +23,6 @@ const maxPort = 1<<16 - 1 - MetricsPortOffset
 var (
 	// The last label has a letter, so that a mistyped IPv4 address is no host name.
 	hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
-	labelPattern    = regexp.MustCompile(`^[\pL\pN._/:-]+$`)
 	commentPattern  = regexp.MustCompile(`(^|\s)#.*`)
 )
 
@@ -107,19 +107,11 @@ func parseAddress(text string, defaultPort int) (server Server, err error) {
 	return server, nil
 }
 
-// validateLabel rejects a stray character, which would split a failure domain in two.
-func validateLabel(key, value string) error {
-	if !labelPattern.MatchString(value) {
-		return fmt.Errorf("%s is %q, expected letters, digits and . _ / : -", key, value)
-	}
-	return nil
-}
-
 func (s *Server) setOption(key, value string) error {
 	switch {
 	case key == "zone" && s.Zone == "":
 		s.Zone = value
-		return validateLabel(key, value)
+		return config.ValidateLabel(key, value)
 	case key == "weight" && s.Weight == 0:
 		weight, err := strconv.ParseUint(value, 10, 32)
 		if s.Weight = uint32(weight); err != nil || weight == 0 {
@@ -127,10 +119,10 @@ func (s *Server) setOption(key, value string) error {
 		}
 	case key == "rack" && s.Rack == "":
 		s.Rack = value
-		return validateLabel(key, value)
+		return config.ValidateLabel(key, value)
 	case key == "host" && s.HostLabel == "":
 		s.HostLabel = value
-		return validateLabel(key, value)
+		return config.ValidateLabel(key, value)
 	case key == "data" && s.DataDirectory == "":
 		if s.DataDirectory = value; value == "" || value[0] == '~' || strings.ContainsFunc(value, unicode.IsControl) {
 			return fmt.Errorf("data is %q, expected a path without control characters or a leading ~", value)

@@ -55,7 +55,7 @@ func (c *Client) Validate() error {
 	if c.MemoryBudgetMiB < 0 {
 		return fmt.Errorf("memory_budget_mib is %d, expected 0 or more", c.MemoryBudgetMiB)
 	}
-	return errors.Join(c.Credentials.Validate(), validateAddresses("nodes", c.Nodes...), validateAddresses("monitors", c.Monitors...))
+	return errors.Join(c.Credentials.Validate(), validateZone(c.Zone), validateAddresses("nodes", c.Nodes...), validateAddresses("monitors", c.Monitors...))
 }
 
 // NewNetwork returns a transport client with the credentials and address overrides of c. The caller closes it.

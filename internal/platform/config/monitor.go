@@ -124,7 +124,7 @@ func (m *Monitor) Validate() error {
 	}
 	errs := []error{m.Credentials.Validate()}
 	for _, peer := range m.Monitors {
-		errs = append(errs, validateAddresses("monitors", peer.Address, peer.PeerAddress))
+		errs = append(errs, validateZone(peer.Zone), validateAddresses("monitors", peer.Address, peer.PeerAddress))
 	}
 	return errors.Join(errs...)
 }

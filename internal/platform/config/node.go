@@ -83,5 +83,5 @@ func (n *Node) Validate() error {
 	case n.WriteBufferMiB != 0 && (n.WriteBufferMiB < minWriteBufferMiB || n.WriteBufferMiB > maxWriteBufferMiB):
 		return fmt.Errorf("write_buffer_mib is %g, expected 0 or %d to %d", n.WriteBufferMiB, minWriteBufferMiB, maxWriteBufferMiB)
 	}
-	return errors.Join(n.Credentials.Validate(), validateAddresses("address", n.Address), validateAddresses("monitors", n.Monitors...))
+	return errors.Join(n.Credentials.Validate(), validateZone(n.Zone), validateAddresses("address", n.Address), validateAddresses("monitors", n.Monitors...))
 }
