@@ -36,6 +36,8 @@ Those catch-ups now fail while the remaining members do not decide the LSN, so t
 The first attempt failed only a catch-up whose sources left the LSN undecided. That changed nothing here: the removed member is a source, and with it the LSN is decided.
 A condition in the planner was rejected without a build, because each member change would need a new audit.
 
+A member that is lost during that wait is not replaced, and `db check` needs its answer. Its node must start on an empty directory; see `TestKnownBugDisputeKeepsLostMember`.
+
 A swap still loses one copy: the new member stores a marker, and the former one deletes its log. The new member cannot wait for the operator as a voter does, because `db resolve` needs its answer.
 Keeping the record would need a log that stores several records for one LSN.
 
