@@ -56,6 +56,8 @@ type settings struct {
 	DiskAuditPeriod uint64
 	// HasClockFaults waives the checks that depend on accurate lease clocks.
 	HasClockFaults bool
+	// ZoneCount is the number of zones of the nodes, or 0 for a cluster without zones.
+	ZoneCount int
 	// HasPurges adds databases that are often deleted, and then stay unused for about as long as their purge takes.
 	HasPurges bool
 	// HasIncidents replaces the checks that assume one history with those of lossModel.
@@ -141,7 +143,10 @@ func (c *cluster) startServers(random generator) {
 	var rows []placement.Node
 	for index := range max(maxNodeCount, c.NodeCount) {
 		host := newNodeHost(c, placement.NodeID(index+1), random.forkGenerator())
-		c.nodes, rows = append(c.nodes, host), append(rows, placement.Node{Address: host.name, Rack: host.rack})
+		if c.ZoneCount > 0 {
+			host.zone = fmt.Sprint("zone-", int(host.id)%c.ZoneCount)
+		}
+		c.nodes, rows = append(c.nodes, host), append(rows, placement.Node{Address: host.name, Zone: host.zone, Rack: host.rack})
 	}
 	initialMap, err := placement.CreateMap(c.Layout, c.Lease, rows[:c.NodeCount])
 	c.requireSuccess("create the map", err)

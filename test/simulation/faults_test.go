@@ -350,7 +350,7 @@ func (in *injector) reserveRemoval(host *nodeHost) bool {
 	if slices.Contains(in.removedNodes, host) {
 		return true
 	}
-	if in.nodeCount-len(in.removedNodes) <= placement.ReplicaCount {
+	if in.nodeCount-len(in.removedNodes) <= placement.ReplicaCount || in.isLastOfZone(host) {
 		return false
 	}
 	in.removedNodes = append(in.removedNodes, host)

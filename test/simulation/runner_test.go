@@ -179,7 +179,8 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 	batchSize := min(maxBatchSize, 1+count/uint64(4**workerCountFlag))
 	var batches errgroup.Group
 	batches.SetLimit(*workerCountFlag)
-	for _, batch := range slices.Concat(splitSeeds(first, count, batchSize), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed, batchSize)) {
+	zoneBatches := splitSeeds(zoneSeedOffset+first, count/seedsPerZoneSeed, batchSize)
+	for _, batch := range slices.Concat(splitSeeds(first, count, batchSize), zoneBatches, splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed, batchSize)) {
 		if !total.addResults(nil, nil) {
 			break
 		}

@@ -67,11 +67,13 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 	}
 	if seed >= purgeSeedOffset {
 		createSettings = addPurges(createSettings)
+	} else if seed >= zoneSeedOffset {
+		createSettings = addZones(createSettings)
 	}
 	runCluster(t, seed, createSettings, func(c *cluster, random generator) {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
-		c.HasReaders = seed%7 >= 5
+		c.HasReaders, c.clientOptions.Zone = seed%7 >= 5, clientZone
 		// A node has one process at a time here, so its own checks must suffice.
 		if seed%11 >= 6 {
 			c.network.IgnoreRegistrations()

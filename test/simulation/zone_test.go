@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,24 @@ const (
 	clientZone = "zone-0"
 	// zoneDelay is the one-way delay between a client and another zone.
 	zoneDelay = 2 * time.Millisecond
+	// The seeds from zoneSeedOffset to purgeSeedOffset have zones.
+	zoneSeedOffset, seedsPerZoneSeed = 500_000_000, 10
 )
+
+func addZones(createSettings func(generator) settings) func(generator) settings {
+	return func(random generator) settings {
+		drawn := createSettings(random)
+		drawn.ZoneCount = drawElement(random, 3, 3, 4)
+		return drawn
+	}
+}
+
+// isLastOfZone reports whether the removal of host would empty a zone. The monitors do not replace such a node.
+func (in *injector) isLastOfZone(host *nodeHost) bool {
+	return !slices.ContainsFunc(in.nodes[:in.nodeCount], func(other *nodeHost) bool {
+		return other != host && other.zone == host.zone && !slices.Contains(in.removedNodes, other)
+	})
+}
 
 // assignZones restarts the members in three zones: AD, BE and C. The clients are in that of the replica localLetter.
 func (s *scenario) assignZones(localLetter rune) {
