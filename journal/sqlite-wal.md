@@ -1,5 +1,7 @@
 # WAL mode
 
+[A private WAL index](private-wal-index.md) has replaced the shared WAL and its folding. The rule for a sole connection remains.
+
 ## Problem
 
 A WAL commit must be durable when its commit frame is written, so the volume is ahead of the main file that older

@@ -82,6 +82,8 @@ static int read_serialized_copy(connection *target) {
     sqlite3_int64 size;
     unsigned char *image = sqlite3_serialize(target->handle, "main", &size, 0);
     expect_equal("sqlite3_serialize has a result", image != NULL, true);
+    // On Picket that call can empty the page cache, which changes the later spills.
+    sqlite3_db_release_memory(target->handle);
     image[18] = image[19] = 1; // An image cannot be in WAL mode.
     sqlite3 *copy = open_database(":memory:", NULL);
     sqlite3_deserialize(copy, "main", image, size, size, SQLITE_DESERIALIZE_FREEONCLOSE);

@@ -1,0 +1,47 @@
+# The lock queue
+
+## Problem
+
+SQLite's busy handler sleeps for up to 100 ms at a time, and a connection that has just committed takes the lock again at once. Among four writers in a closed loop,
+the writer changed 4 times in 400 commits, and a reader in a rollback mode saw 2 states.
+
+## Decision
+
+A refused lock still returns `SQLITE_BUSY`, so SQLite drops its read lock and enforces `busy_timeout`. The `xSleep` that follows waits in the engine. A wait inside the lock call would keep the read lock,
+which deadlocks with a pending writer, and in WAL mode ends with a stale snapshot.
+
+- A grant is a priority, not a lock. Nothing tells the VFS that a statement has given up, so a grant ends after 10 ms, and a mistake of the queue costs only time.
+- A waiting reader never refuses the write lock to anybody, because a sole writer's `BEGIN; SELECT; UPDATE` would then fail where a local file lets it pass. It delays the commit instead, like a running reader.
+- SQLite counts a sleep in full. What a grant cuts off is added to the statement's next sleep.
+- `xSleep` names no file, so the thread remembers the handle of its last refused lock.
+
+## Measurements
+
+Eight connections of one process, in WAL mode, with five nodes on tmpfs; three alternating runs of 3 s. The load average was about 40, so only the large differences count.
+
+| | p99 at 400 commits/s, ms | Closed loop, commits/s | Longest wait there, ms | Client CPU per commit there, µs |
+|---|---|---|---|---|
+| Busy handler | 35, 45, 17 | 5,640, 6,450, 6,490 | 3,735 | 269 to 313 |
+| Queue | 5.9, 6.0, 2.0 | 2,470, 2,690, 2,500 | 7 | 773 to 852 |
+| Queue, with spinning beside waiters (kept) | 9.9, 4.4, 2.2 | 3,110, 3,160, 3,100 | 7 | 698 to 734 |
+
+Fairness halves the rate of a saturated pool here. It adds about 0.16 ms to each contended commit, which now has a wake-up and an empty page cache, whereas before one connection did nearly all the work.
+The first version counted a waiter as a running request, and so stopped the [spinning of hand-offs](handoff.md). Leaving both of the queue's calls out of that spinning made no measurable difference.
+In the test above, the writer now changes 398 or 399 times, and the reader sees 226 to 397 states.
+
+## What failed
+
+The first queue starved every connection that does not sleep in this VFS, because the lock was never free. A model that tested it found three kinds. Commits in 3 s beside busy writers:
+
+| Connection | 0.2.1 | First queue | Now |
+|---|---|---|---|
+| Attached to a local main database | 420 | 1 | 232 to 377 |
+| With its own busy handler | 2,388 | 3 | 513 to 696 |
+| `BEGIN; SELECT; INSERT`, retried by the application | 1,469 | 0 | 554 to 687 |
+
+Such a connection now queues for up to 10 ms at the start of its next transaction, where it holds no lock, but only if the queue has granted the lock to others since its last attempt.
+It keeps its position until it is served. The other option was to leave the lock free for a part of the time, which a poll every 100 ms would mostly miss.
+
+## What remains
+
+If a grant ends the last sleep that `busy_timeout` allows, and a later lock of that statement is refused, `SQLITE_BUSY` comes early by the time that grants have cut off.
