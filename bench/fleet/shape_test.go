@@ -69,7 +69,7 @@ func TestHostVerifiesEachWorkload(t *testing.T) {
 func TestPoolSharesArrivalsAndVerifiesEachConnection(t *testing.T) {
 	t.Parallel()
 	fleetPath := buildPrograms(t, harness.BuildExtension(t))
-	for _, flags := range []string{"", "--driver"} {
+	for _, flags := range []string{"", "--driver", "--driver --workload reopen"} {
 		reports, err := collectReports(t, fleetPath, "run pool --databases 2 --rows 100 --rate 100 --seed 1 --warmup 0s --duration 500ms --phase=--journal-mode=wal --phase= "+flags)
 		require.NoError(t, err)
 		require.Len(t, reports, 2)

@@ -94,7 +94,7 @@ func (d *Database) Close() error {
 	if d.connection == nil {
 		return nil
 	}
-	errs := []error{d.closePeers()}
+	var errs []error
 	for _, statement := range d.statements {
 		if statement != nil {
 			errs = append(errs, statement.Close())
@@ -230,6 +230,9 @@ func (d *Database) ReadContent() (content Digest, err error) {
 
 // Verify checks all content of a database that SetUp has opened.
 func (d *Database) Verify() error {
+	if err := d.closePeers(); err != nil {
+		return err
+	}
 	content, err := d.ReadContent()
 	if err == nil && content != d.attempted {
 		return fmt.Errorf("verification failed: the content is %+v, expected %+v", content, d.attempted)

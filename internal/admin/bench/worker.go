@@ -188,7 +188,7 @@ func (w *worker) cleanUp() error {
 	manager := volume.NewManager(client, volume.Options{})
 	defer manager.Close()
 	return w.visitDatabases(context.Background(), setUpConcurrency, func(ctx context.Context, _ int, d *Database) error {
-		if err := d.Close(); err != nil || !d.isCreated || w.options.Keeps {
+		if err := errors.Join(d.closePeers(), d.Close()); err != nil || !d.isCreated || w.options.Keeps {
 			return err
 		}
 		storage, err := manager.Open(ctx, d.name, quorum.OpenOptions{})
