@@ -25,7 +25,8 @@ Eight connections of one process, in WAL mode, with five nodes on tmpfs; three a
 | Queue | 5.9, 6.0, 2.0 | 2,470, 2,690, 2,500 | 7 | 773 to 852 |
 | Queue, with spinning beside waiters (kept) | 9.9, 4.4, 2.2 | 3,110, 3,160, 3,100 | 7 | 698 to 734 |
 
-Fairness halves the rate of a saturated pool here. It adds about 0.16 ms to each contended commit, which now has a wake-up and an empty page cache, whereas before one connection did nearly all the work.
+Fairness halves the rate of a saturated pool here. It adds about 0.16 ms to each contended commit, because before one thread did nearly all the work.
+The empty page cache was a wrong suspect. A model that tested the queue measured 180 µs per commit for one thread, with one connection or rotating over eight, 334 for eight threads that pass one connection around, and 485 with the queue.
 The first version counted a waiter as a running request, and so stopped the [spinning of hand-offs](handoff.md). Leaving both of the queue's calls out of that spinning made no measurable difference.
 In the test above, the writer now changes 398 or 399 times, and the reader sees 226 to 397 states.
 
@@ -39,8 +40,8 @@ The first queue starved every connection that does not sleep in this VFS, becaus
 | With its own busy handler | 2,388 | 3 | 513 to 696 |
 | `BEGIN; SELECT; INSERT`, retried by the application | 1,469 | 0 | 554 to 687 |
 
-Such a connection now queues for up to 10 ms at the start of its next transaction, where it holds no lock, but only if the queue has granted the lock to others since its last attempt.
-It keeps its position until it is served. The other option was to leave the lock free for a part of the time, which a poll every 100 ms would mostly miss.
+Such a connection now queues for up to 10 ms at the start of its next transaction, where it holds no lock, but only if the queue has granted the lock to others since its first attempt.
+It keeps its position until it is served. Counting from its last attempt still starved it beside transactions of 50 ms. The other option was to leave the lock free for a part of the time, which a poll every 100 ms would mostly miss.
 
 ## What remains
 

@@ -104,3 +104,37 @@ func TestLockQueueAdmitsConnectionsThatRetryOutsideIt(t *testing.T) {
 		t.Logf("the rivals have committed %d times", rivalCommitCount.Load())
 	})
 }
+
+// The rivals' transactions outlast the wait that precedes one retry.
+func TestLockQueueAdmitsRetryBesideLongTransactions(t *testing.T) {
+	t.Parallel()
+	const rivalCount, maxRivalCommitCount, transactionDuration = 3, 100, 40 * time.Millisecond
+	pool := openPool(t, startCluster(t), "orders?_busy_timeout=60000&_journal_mode=WAL")
+	deferred := takeConnection(t, pool)
+	deferred.executeStatements(createItems)
+	var rivals errgroup.Group
+	var rivalCommitCount atomic.Int64
+	for range rivalCount {
+		rival := takeConnection(t, pool)
+		rivals.Go(func() (err error) {
+			for err == nil && rivalCommitCount.Add(1) < maxRivalCommitCount {
+				if _, err = rival.ExecContext(context.Background(), "BEGIN IMMEDIATE;"+insertItem); err == nil {
+					time.Sleep(transactionDuration)
+					_, err = rival.ExecContext(context.Background(), "COMMIT")
+				}
+			}
+			return err
+		})
+	}
+	for successCount := 0; successCount < 3; {
+		if _, err := deferred.ExecContext(context.Background(), "BEGIN;"+countItems+";"+insertItem+";COMMIT"); err != nil {
+			require.Equal(t, sqlite3.ErrBusy, getCode(err))
+			_, _ = deferred.ExecContext(context.Background(), "ROLLBACK") // The driver may have ended the transaction.
+		} else if rivalCommitCount.Load() > 2*rivalCount {
+			successCount++
+		}
+	}
+	finalCount := rivalCommitCount.Swap(maxRivalCommitCount)
+	require.NoError(t, rivals.Wait())
+	require.Less(t, finalCount, int64(maxRivalCommitCount))
+}

@@ -100,7 +100,7 @@ func (d *Database) removeWaiter(w *lockWaiter, deadline time.Time) {
 func (f *file) passLock() {
 	f.database.connections.mutex.Lock()
 	defer f.database.connections.mutex.Unlock()
-	if f.waiter.level != engineabi.SQLiteLockShared && slices.Contains(f.database.lockQueue.grantees, &f.waiter) {
+	if f.waiter.level != engineabi.SQLiteLockShared && !f.waiter.grantTime.Before(f.waiter.arrivalTime) {
 		f.waiter.wakeTime = time.Time{} // Its next wait is a new arrival.
 	}
 	f.database.grantLocksLocked(&f.waiter)

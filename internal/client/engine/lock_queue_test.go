@@ -129,3 +129,19 @@ func TestRetryKeepsItsPositionAfterLongPause(t *testing.T) {
 		files[1].releaseWriter()
 	})
 }
+
+func TestRetryLosesItsPositionAfterLongTransaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files := createQueuedFiles(t, 3)
+		files[0].waitForLock(engineabi.SQLiteLockReserved, 0)
+		files[0].setWriterLevel(engineabi.SQLiteLockReserved)
+		time.Sleep(2 * grantTimeout)
+		files[0].releaseWriter()
+		files[1].setWriterLevel(engineabi.SQLiteLockReserved)
+		files[2].startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		files[0].startWait(engineabi.SQLiteLockReserved, 0)
+		files[1].releaseWriter()
+		files[2].expectWriteGrant(t)
+		files[2].releaseWriter()
+	})
+}

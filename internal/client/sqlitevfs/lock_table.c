@@ -35,13 +35,13 @@ bool picket_wait_for_lock(picket_vfs *vfs, int microseconds) {
 // lock free while others queue: one with its own busy handler or retry loop, or with a local main
 // database. So if those have overtaken it, it queues now.
 void picket_wait_before_retry(picket_file *file) {
-    uint32_t previous_count = file->writer_grant_count;
-    file->writer_grant_count = LOAD(file->shared->queue.writer_grant_count);
+    uint32_t grant_count = LOAD(file->shared->queue.writer_grant_count);
     if ((file->retried_level = LOAD(file->state->claims.refused_level)) == ABI_LOCK_NONE) {
+        file->writer_grant_count = grant_count;
         return;
     }
     STORE(file->state->claims.refused_level, ABI_LOCK_NONE);
-    if (file->writer_grant_count != previous_count && LOAD(file->shared->queue.next_writer) != 0) {
+    if (file->writer_grant_count != grant_count && LOAD(file->shared->queue.next_writer) != 0) {
         (void)CALL_ENGINE(file->vfs, OP_WAIT_FOR_LOCK, .argument = file->retried_level,
                           .handle = file->handle, .offset = 0);
     }
