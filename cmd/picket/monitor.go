@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -35,25 +34,21 @@ func newRestoreMapCommand(flags *globalFlags) *cobra.Command {
 	var isForced bool
 	command := &cobra.Command{
 		Use:   "restore-map",
-		Short: "Give monitors that have lost their data the map that the nodes hold",
+		Short: "Give monitors that have lost data the map and the history that the nodes hold",
 		Long: `After a majority of the monitors has lost its disks, start every monitor with an empty
-data directory and run this command. Commits continue throughout.`,
+data directory and run this command. Commits continue throughout. Run it too if
+"picket status" says that the nodes conflict with monitors that were restored.`,
 		Example: "  picket monitor restore-map --config admin.json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return runWithStatus(command.Context(), flags, func(client *adminClient, cluster *status.Cluster) (err error) {
-				for _, node := range cluster.Nodes {
-					// Without the monitors' audit, a node that has left all its groups is not reported as drained.
-					isRemoved := cluster.Map.GetNode(node.ID).State.IsRemoved() && node.MemberCount+node.LeavingCount == 0
-					if !isForced && !node.IsReachable && !isRemoved && node.State != status.NodeLost {
-						return fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", describeNode(node.ID))
-					}
-				}
-				if err := cluster.CheckMapHistory(command.Context(), client.network, client.settings.ListNodeEndpoints()); err != nil {
+			return runWithAdminClient(flags, func(client *adminClient) error {
+				callLeader := func(request wire.Message) error {
+					_, err := client.callLeader(command.Context(), request)
 					return err
 				}
-				if _, err = client.callLeader(command.Context(), &wire.RestoreMap{Update: cluster.Map.CreateUpdate(0)}); err == nil {
-					command.Printf("Restored map version %d.\n", cluster.MapVersion)
+				restored, err := status.RestoreMap(command.Context(), client.network, client.settings.ListNodeEndpoints(), isForced, callLeader)
+				if err == nil {
+					command.Printf("Restored map version %d.\n", restored.Version)
 				}
 				return err
 			})

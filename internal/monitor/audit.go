@@ -64,7 +64,7 @@ func (m *Monitor) runAudit(ctx context.Context, l *leader) (interval time.Durati
 	l.auditRequests = nil
 	m.mutex.Unlock()
 
-	result := audit.Run(ctx, m.options.Network, getMap)
+	result := audit.Run(ctx, l.network, getMap)
 	m.mutex.Lock()
 	l.audit, l.needsPlan = &result.Report, l.needsPlan || l.isMoveAwaitingAudit
 	m.mutex.Unlock()
@@ -75,7 +75,7 @@ func (m *Monitor) runAudit(ctx context.Context, l *leader) (interval time.Durati
 	for _, repair := range result.Repairs {
 		// The next audit repeats a request that fails.
 		ignoreReply := transport.CompletionFunc(func(*wire.Reply, error) {})
-		m.options.Network.Send(transport.GetNodeEndpoint(current.GetNode(repair.Node)), transport.ClassBulk, &repair.Request, ignoreReply)
+		l.network.Send(transport.GetNodeEndpoint(current.GetNode(repair.Node)), transport.ClassBulk, &repair.Request, ignoreReply)
 	}
 	return max(servertiming.MinAuditInterval,
 		time.Duration(len(current.Nodes))*servertiming.AuditIntervalPerNode+time.Duration(result.EntryCount)*servertiming.AuditIntervalPerEntry)

@@ -12,9 +12,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// restoreVersionGap puts a restored map above the versions that unreachable nodes may hold.
-const restoreVersionGap = 1 << 20
-
 // command is a request whose reply waits for the next map version.
 type command struct {
 	request   wire.Message
@@ -23,8 +20,6 @@ type command struct {
 	err       error
 	// processes are those of the sender of a heartbeat.
 	processes observedProcesses
-	// start is set for a heartbeat.
-	start startContext
 }
 
 func (c *command) sendReply(mapVersion uint64, body wire.Message, err error) {
@@ -44,15 +39,15 @@ type change struct {
 	// clusterVersion is the highest one that every server supports.
 	clusterVersion     uint32
 	generateTimelineID func() uint64
-	// isMapObsolete says that only a RestoreMap may change base.
-	isMapObsolete bool
+	// conflictingNodes are of another history. If there are any, only a RestoreMap may change base.
+	conflictingNodes []placement.NodeID
+	// isRestore is set by buildMap if a RestoreMap has done so.
+	isRestore bool
 	// audit is the report of the latest audit, or nil.
 	audit *wire.AuditReport
 	// recoveryEdit may be nil.
 	recoveryEdit    *mapEdit
 	suspendsPlanner bool
-	// restoredNodes have old disks, which only a returning witness has noticed. The value says that all have stopped voting.
-	restoredNodes map[placement.NodeID]bool
 	// isMoveAwaitingAudit is set by buildMap if only a further audit can finish a move.
 	isMoveAwaitingAudit bool
 }
@@ -77,10 +72,11 @@ func (c *change) HasFreeSpace(node placement.NodeID) bool {
 
 // buildMap sets the outcome of each command, and returns base if nothing changes.
 func (c *change) buildMap() *placement.Map {
-	if restored := c.executeRestore(); restored != nil || c.isMapObsolete {
+	if restored := c.executeRestore(); restored != nil || len(c.conflictingNodes) > 0 {
+		c.isRestore = restored != nil
 		for _, command := range c.commands {
 			if _, isRestore := command.request.(*wire.RestoreMap); !isRestore {
-				command.err = errMapObsolete
+				command.err = errFrozen
 			}
 		}
 		return cmp.Or(restored, c.base)
@@ -94,7 +90,7 @@ func (c *change) buildMap() *placement.Map {
 	for _, command := range c.commands {
 		switch request := command.request.(type) {
 		case *wire.Heartbeat:
-			if row := editor.GetMap().GetNode(request.Report.Node); row.IsRetired() || isFromReplacedProcess(row, &request.Report) {
+			if row := editor.GetMap().GetNode(request.Report.Node); row.IsRetired() || isFromReplacedProcess(row, &request.Report) || hasMissedRecovery(c.base, &request.Report) {
 				continue
 			}
 			if isNewProcess := c.applyHeartbeat(editor, request, command); c.recordOldDisk(editor, request) || isNewProcess {
@@ -104,7 +100,6 @@ func (c *change) buildMap() *placement.Map {
 			command.err = drainNode(editor, request)
 		}
 	}
-	c.recordRestoredNodes(editor, bootedNodes)
 	editor.RaiseGenerations(bootedNodes)
 	// A recovery must see the registrations of its own version.
 	if c.recoveryEdit != nil {
@@ -147,7 +142,6 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 			row.Predecessor = row.GetRegistration()
 		}
 		row.BootVersion = c.base.GetNextVersion()
-		row.Starts = addStart(&row, command.start, heartbeat.MinIncarnation)
 	}
 	editor.SetNode(registerNode(row, heartbeat))
 	return isNewProcess
@@ -190,29 +184,4 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 	row.State = placement.NodeDraining
 	editor.SetNode(row)
 	return nil
-}
-
-// executeRestore returns the map of the last valid RestoreMap command, or nil.
-func (c *change) executeRestore() (latest *placement.Map) {
-	for _, command := range c.commands {
-		if request, isRestore := command.request.(*wire.RestoreMap); isRestore {
-			restored, err := c.restoreMap(request)
-			latest, command.err = cmp.Or(restored, latest), err
-		}
-	}
-	return latest
-}
-
-// restoreMap returns the map that request holds, if it is newer than base.
-func (c *change) restoreMap(request *wire.RestoreMap) (*placement.Map, error) {
-	restored, err := (*placement.Map)(nil).ApplyServerUpdate(&request.Update)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
-	}
-	if restored.GetVersion() <= c.base.Version {
-		return nil, fmt.Errorf("%w: the monitors hold map version %d, which is not older than the nodes' version %d",
-			wire.StatusInvalid, c.base.Version, restored.GetVersion())
-	}
-	c.logger.Warn("an operator restored the map", "map_version", restored.Version)
-	return restored.Reissue(restored.Version + restoreVersionGap), nil
 }

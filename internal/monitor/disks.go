@@ -68,7 +68,8 @@ func (m *Monitor) loadDiskRecords(ctx context.Context) (wire.DiskRecords, error)
 }
 
 // saveDiskRecords stores the positions if that is due.
-func (m *Monitor) saveDiskRecords(ctx context.Context, registry *diskRegistry) error {
+func (m *Monitor) saveDiskRecords(ctx context.Context, l *leader) error {
+	registry := l.disks
 	m.mutex.Lock()
 	if !registry.isUnsaved || !registry.saveLimiter.Allow() {
 		m.mutex.Unlock()
@@ -77,9 +78,12 @@ func (m *Monitor) saveDiskRecords(ctx context.Context, registry *diskRegistry) e
 	records := registry.positions.ListRecords()
 	registry.isUnsaved = false
 	m.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
+	saveCtx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
-	return m.options.Store.AddDiskRecords(ctx, records)
+	if err := m.options.Store.AddDiskRecords(saveCtx, records); err != nil {
+		return err
+	}
+	return m.advanceTick(ctx, l)
 }
 
 // hasUnrecordedOldDisk reports whether the sender of heartbeat has found its disk old, and row does not say so.
@@ -93,16 +97,8 @@ func (c *change) recordOldDisk(editor *placement.Editor, heartbeat *wire.Heartbe
 	if !hasUnrecordedOldDisk(&row, heartbeat) {
 		return false
 	}
-	if row.BootID == heartbeat.Report.BootID {
-		row.Starts[0].Incarnation, row.Starts[0].End = 0, 0 // The node catches up from current disks.
-	}
-	c.setOldDisk(editor, row, heartbeat.Report.BootID)
-	return true
-}
-
-// setOldDisk records that the process bootID has an old disk. The caller raises the generations of the node's groups.
-func (c *change) setOldDisk(editor *placement.Editor, row placement.Node, bootID uint64) {
-	row.OldDisk = placement.OldDisk{BootID: bootID, Version: c.base.GetNextVersion()}
+	row.OldDisk = placement.OldDisk{BootID: heartbeat.Report.BootID, Version: c.base.GetNextVersion()}
 	editor.SetNode(row)
 	c.logger.Warn("a node's disk is older than what the node has reported", "node", row.ID.GetName())
+	return true
 }

@@ -78,15 +78,15 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 	}
 	switch request := command.request.(type) {
 	case *wire.GetMap:
-		if leader.isMapObsolete {
-			return nil, errMapObsolete
+		if leader.isFrozen() {
+			return nil, errFrozen
 		}
 		return leader.updates.getUpdate(leader.current, request.Since)
 	case *wire.Recover:
 		return leader.recoveries.pollJob(request)
 	case *wire.AuditCopies:
-		if leader.isMapObsolete {
-			return nil, errMapObsolete
+		if leader.isFrozen() {
+			return nil, errFrozen
 		}
 		return nil, leader.queueAuditRequest(command)
 	case *wire.Heartbeat:
@@ -97,7 +97,6 @@ func (m *Monitor) executeRequestLocked(command *command) (wire.Message, error) {
 		if !needsStore {
 			return leader.answerHeartbeat(&request.Report)
 		}
-		command.start = leader.disks.getStartContext(leader.current, request)
 	}
 	return nil, leader.queueCommand(command)
 }
@@ -113,14 +112,14 @@ func (m *Monitor) getReportLocked() wire.MonitorReport {
 	if m.leader == nil {
 		return wire.MonitorReport{}
 	}
-	return wire.MonitorReport{IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version}
+	return wire.MonitorReport{IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version, ConflictingNodes: m.leader.conflictingNodes}
 }
 
 // GetStatus returns the cluster's status according to the heartbeats and the latest audit,
-// or nil if this monitor does not lead or its map is obsolete.
+// or nil if this monitor does not lead or a node conflicts with it.
 func (m *Monitor) GetStatus() *status.Cluster {
 	m.mutex.Lock()
-	if m.leader == nil || m.leader.isMapObsolete {
+	if m.leader == nil || m.leader.isFrozen() {
 		m.mutex.Unlock()
 		return nil
 	}

@@ -4,18 +4,18 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // maxCommandCount bounds the requests that wait for the next map version.
 const maxCommandCount = 2 * placement.MaxNodeID
-
-var errMapObsolete = fmt.Errorf("%w: a node holds a newer map", wire.StatusNotLeader)
 
 // leader is the state of one term. Monitor.mutex guards it.
 type leader struct {
@@ -29,10 +29,15 @@ type leader struct {
 	window   updateWindow
 	// areMonitorsUpgraded is Options.AreMonitorsUpgraded.
 	areMonitorsUpgraded func() bool
-	// isMapObsolete is set once a node has reported a version above current.
-	isMapObsolete bool
-	needsPlan     bool
-	planTime      time.Time
+	// history is that of current, and network sends requests under it.
+	history *placement.HistoryTracker
+	network transport.Network
+	// conflictTimes has the latest heartbeat of each node whose position current does not cover.
+	conflictTimes map[placement.NodeID]time.Time
+	// conflictingNodes lists those nodes once the store has confirmed that no other monitor leads.
+	conflictingNodes []placement.NodeID
+	needsPlan        bool
+	planTime         time.Time
 
 	// audit is the report of the latest audit, or nil. auditRequests wait for the next one.
 	audit               *wire.AuditReport
@@ -40,23 +45,23 @@ type leader struct {
 	auditSignal         chan struct{}
 	isMoveAwaitingAudit bool
 	recoveries          recoveryQueue
-	// restoredNodes is change.restoredNodes for the next version.
-	restoredNodes map[placement.NodeID]bool
 }
 
 func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Options) *leader {
+	history := placement.NewHistoryTracker(current.History)
 	return &leader{
 		logger: options.Logger, current: current, detector: newDetector(options.Timeouts, time.Now()), disks: newDiskRegistry(diskRecords),
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
 		recoveries:          recoveryQueue{signal: make(chan struct{}, 1)},
-		areMonitorsUpgraded: options.AreMonitorsUpgraded, auditSignal: make(chan struct{}, 1), restoredNodes: map[placement.NodeID]bool{},
+		areMonitorsUpgraded: options.AreMonitorsUpgraded, auditSignal: make(chan struct{}, 1),
+		history: history, network: transport.BindHistory(options.Network, history), conflictTimes: map[placement.NodeID]time.Time{},
 	}
 }
 
+// publishMap takes a map that the store has committed, and that descends from l.current.
 func (l *leader) publishMap(next *placement.Map) {
-	if next != l.current {
-		l.current, l.needsPlan, l.isMapObsolete = next, true, false
-	}
+	l.current, l.needsPlan = next, l.needsPlan || next.Version != l.current.Version
+	_ = l.history.AdoptHistory(&next.History) // Only a deposed leader can have adopted another history, and it commits nothing.
 }
 
 func (l *leader) queueCommand(command *command) error {
@@ -72,13 +77,13 @@ func (l *leader) answerHeartbeat(report *wire.NodeReport) (*wire.MapUpdate, erro
 	update, err := l.startUpdate(report, time.Now())
 	if err != nil && report.IsInitialized {
 		// The node has a map to work with, and would take an error for a change of leader.
-		update, err = &wire.MapUpdate{Update: placement.Update{Since: report.MapVersion, Version: report.MapVersion}}, nil
+		update, err = &wire.MapUpdate{Update: placement.Update{Since: report.MapVersion}}, nil
 	}
 	if err != nil {
 		return nil, err
 	}
 	answer := *update // Other replies share update.
-	answer.Disks = l.disks.listRecords(l.current, report.Node)
+	answer.Disks, answer.HistoryKey = l.disks.listRecords(l.current, report.Node), l.current.HistoryKey
 	return &answer, nil
 }
 
@@ -96,25 +101,20 @@ func (l *leader) startUpdate(report *wire.NodeReport, now time.Time) (*wire.MapU
 // recordHeartbeat notes that the node is alive, and reports whether the reply must wait for the store.
 func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsStore bool, err error) {
 	report := &heartbeat.Report
-	// The positions and the map of a node that has missed a restore must change nothing.
-	if err := l.checkReturningWitness(heartbeat); err != nil {
+	// The disk positions of another history, and those of a disk that is given up, must change nothing.
+	if err := l.checkPosition(report, now); err != nil || hasMissedRecovery(l.current, report) {
 		return false, err
 	}
 	l.disks.recordHeartbeat(heartbeat)
-	if report.MapVersion > l.current.Version && !l.isMapObsolete {
-		// Either another monitor has saved a version, or the monitors have lost their disks,
-		// and new versions would reuse the numbers of others. The store tells which.
-		l.isMapObsolete, l.needsPlan = true, true
-	}
-	if l.isMapObsolete {
-		return false, errMapObsolete
-	}
 	row := l.current.GetNode(report.Node)
 	if row.IsRetired() || isFromReplacedProcess(row, report) {
 		return false, nil
 	}
 	if l.isFromSecondProcess(row, heartbeat, now) {
 		return false, fmt.Errorf("%w: another process runs as %s, at %s", wire.StatusDenied, row.ID.GetName(), row.Address)
+	}
+	if !report.IsInitialized && l.isFrozen() {
+		return false, errFrozen
 	}
 	if !report.IsInitialized {
 		// A node that reads IsInitialized=false votes with an empty disk, so a deposed leader must not say so.
@@ -135,17 +135,18 @@ func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (need
 // startChange takes the inputs of the next version, or returns nil if there is nothing to do.
 func (l *leader) startChange(now time.Time) *change {
 	failures := l.detector.detectFailures(l.current, now)
-	needsPlan := l.needsPlan || failures.isNew && !l.isMapObsolete || now.Sub(l.planTime) >= servertiming.ReplanInterval
+	conflictingNodes := l.listConflictingNodes(now)
+	needsPlan := l.needsPlan || failures.isNew && !l.isFrozen() || !slices.Equal(conflictingNodes, l.conflictingNodes) ||
+		now.Sub(l.planTime) >= servertiming.ReplanInterval
 	if len(l.commands) == 0 && !needsPlan {
 		return nil
 	}
 	next := &change{
 		base: l.current, commands: l.commands, reports: maps.Clone(l.reports),
-		failures: failures, isMapObsolete: l.isMapObsolete, logger: l.logger, audit: l.audit,
+		failures: failures, conflictingNodes: conflictingNodes, logger: l.logger, audit: l.audit,
 		recoveryEdit: l.recoveries.edit, suspendsPlanner: l.recoveries.suspendsPlanner,
-		restoredNodes: maps.Clone(l.restoredNodes), clusterVersion: l.getSupportedClusterVersion(),
+		clusterVersion: l.getSupportedClusterVersion(),
 	}
-	clear(l.restoredNodes)
 	l.commands, l.needsPlan, l.planTime, l.recoveries.edit = nil, false, now, nil
 	return next
 }

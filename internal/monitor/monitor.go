@@ -5,9 +5,9 @@ package monitor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -80,14 +80,6 @@ func (m *Monitor) Run(ctx context.Context) {
 	}
 }
 
-// generateTimelineID returns a random ID for a timeline or a recovery attempt. It is never 0.
-func (m *Monitor) generateTimelineID() uint64 {
-	if m.options.Seed == 0 {
-		return rand.Uint64() | 1
-	}
-	return rand.NewPCG(m.options.Seed, m.timelineCount.Add(1)).Uint64() | 1
-}
-
 // waitForTimeout returns after timeout, when ctx ends, or when wake receives.
 func waitForTimeout(ctx context.Context, timeout time.Duration, wake <-chan struct{}) {
 	timer := time.NewTimer(timeout)
@@ -101,7 +93,7 @@ func waitForTimeout(ctx context.Context, timeout time.Duration, wake <-chan stru
 
 // leadTerm returns at the first error, since a failed save leaves the stored version unknown.
 func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
-	current, err := m.loadMap(ctx)
+	current, err := m.startTimeline(ctx)
 	if err != nil {
 		return err
 	}
@@ -132,7 +124,7 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 		if err := m.advanceMap(ctx, leader); err != nil {
 			return err
 		}
-		if err := m.saveDiskRecords(ctx, leader.disks); err != nil {
+		if err := m.saveDiskRecords(ctx, leader); err != nil {
 			return err
 		}
 		maxDelay := m.options.Timeouts.Down / servertiming.ChecksPerDownTimeout
@@ -143,17 +135,10 @@ func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
 	return wire.StatusNotLeader
 }
 
-func (m *Monitor) loadMap(ctx context.Context) (*placement.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
-	defer cancel()
-	current, err := m.options.Store.LoadMap(ctx)
-	if current != nil || err != nil {
-		return current, err
-	}
-	return m.options.InitialMap, m.options.Store.SaveMap(ctx, nil, m.options.InitialMap)
-}
-
 func (m *Monitor) saveMap(ctx context.Context, previous, next *placement.Map) error {
+	if next != previous {
+		m.signHistory(next)
+	}
 	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
 	return m.options.Store.SaveMap(ctx, previous, next)
@@ -180,7 +165,7 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 	change.generateTimelineID = m.generateTimelineID
 	next := change.buildMap()
 	var err error
-	if next != change.base || len(change.commands) > 0 || change.isMapObsolete {
+	if next != change.base || len(change.commands) > 0 || len(change.conflictingNodes) > 0 {
 		err = m.saveMap(ctx, change.base, next)
 	}
 	if err != nil {
@@ -189,12 +174,19 @@ func (m *Monitor) advanceMap(ctx context.Context, leader *leader) error {
 		}
 		return err
 	}
-	if change.isMapObsolete && next == change.base {
-		m.options.Logger.Error("a node holds a newer map than the monitors; if they have lost their data, run `picket monitor restore-map`",
-			"map_version", next.Version)
+	if change.isRestore {
+		for _, command := range change.commands {
+			command.sendReply(next.Version, nil, command.err)
+		}
+		return errors.New("the map has been restored, so the reports of this term may be of another history")
+	}
+	if len(change.conflictingNodes) > 0 {
+		m.options.Logger.Error("nodes are of another history than the monitors, so the map does not change; stop them, "+
+			"or run `picket monitor restore-map` if the monitors have lost data", "nodes", placement.JoinNodeNames(change.conflictingNodes))
 	}
 	m.mutex.Lock()
 	leader.publishMap(next)
+	leader.conflictingNodes = change.conflictingNodes
 	leader.isMoveAwaitingAudit = change.isMoveAwaitingAudit
 	for _, command := range change.commands {
 		if heartbeat, isHeartbeat := command.request.(*wire.Heartbeat); isHeartbeat && command.err == nil {

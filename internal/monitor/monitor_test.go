@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -93,7 +95,8 @@ func getAdminPeer() transport.Peer { return transport.Peer{Role: transport.RoleA
 func (f *fixture) createHeartbeat(id placement.NodeID) *wire.Heartbeat {
 	return &wire.Heartbeat{
 		Address: "host:1",
-		Report:  wire.NodeReport{Node: id, BootID: f.bootIDs[id], MapVersion: f.getMap().Version, IsInitialized: true},
+		Report: wire.NodeReport{Node: id, BootID: f.bootIDs[id],
+			MapVersion: f.getMap().Version, IsInitialized: true, MaxClusterVersion: placement.LatestClusterVersion, Position: f.getMap().GetPosition()},
 	}
 }
 
@@ -284,18 +287,21 @@ func TestRequestsAreChecked(t *testing.T) {
 func TestMonitorsThatLostTheMapWaitForRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startMonitor(t, 3, 8)
-		held := f.getMap().Reissue(40)
-		restore := &wire.RestoreMap{Update: held.CreateUpdate(0)}
-		heartbeat := f.createHeartbeat(1)
-		heartbeat.Report.MapVersion = held.Version
-		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusNotLeader)
+		// The blank monitors have the higher version.
+		held := f.getMap().StartHistory(2)
+		f.runFor(time.Second)
+		restore, heartbeat := &wire.RestoreMap{Update: held.CreateUpdate(0)}, f.createHeartbeat(1)
+		heartbeat.Report.MapVersion, heartbeat.Report.Position = held.Version, held.GetPosition()
+		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusDenied)
+		f.bootIDs[2]++
 		f.expectStatus(getNodePeer(2), f.createHeartbeat(2), wire.StatusNotLeader)
+		require.Equal(t, []placement.NodeID{1}, f.monitor.GetReport().ConflictingNodes)
 		f.expectStatus(getAdminPeer(), restore, wire.StatusOK)
+		time.Sleep(2 * servertiming.TickInterval)
 		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusOK)
 		f.expectStatus(getAdminPeer(), restore, wire.StatusInvalid)
-		if actual := f.getMap().Version; actual <= monitor.RestoreVersionGap {
-			t.Fatalf("version is %d, expected more than %d", actual, monitor.RestoreVersionGap)
-		}
+		require.Len(t, f.getMap().CreateUpdate(held.Version).Groups, len(held.Groups))
+		require.False(t, f.getMap().History.CoversPosition(held.AdvanceTick().GetPosition()), "an absent node with a later tick must conflict")
 	})
 }
 

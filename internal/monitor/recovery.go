@@ -113,7 +113,7 @@ func (m *Monitor) newAttempt(l *leader) *recovery.Attempt {
 		return l.current
 	}
 	changeMap := func(ctx context.Context, apply func(*placement.Editor) error) (*placement.Map, error) {
-		edit := &mapEdit{apply: apply, err: errMapObsolete, stored: make(chan *placement.Map, 1)}
+		edit := &mapEdit{apply: apply, err: errFrozen, stored: make(chan *placement.Map, 1)}
 		m.mutex.Lock()
 		l.recoveries.edit, l.recoveries.suspendsPlanner, l.needsPlan = edit, true, true
 		m.mutex.Unlock()
@@ -125,5 +125,5 @@ func (m *Monitor) newAttempt(l *leader) *recovery.Attempt {
 			return nil, ctx.Err()
 		}
 	}
-	return &recovery.Attempt{ID: m.generateTimelineID(), Network: m.options.Network, GetMap: getMap, ChangeMap: changeMap}
+	return &recovery.Attempt{ID: m.generateTimelineID(), Network: l.network, GetMap: getMap, ChangeMap: changeMap}
 }

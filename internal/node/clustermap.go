@@ -1,10 +1,8 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
@@ -36,35 +34,53 @@ func (n *Node) listMemberships(clusterMap *placement.Map) []placement.GroupIndex
 	return indexes
 }
 
-func (n *Node) handleMonitorUpdate(update *placement.Update) error {
+// handleMonitorUpdate takes the answer to a heartbeat.
+func (n *Node) handleMonitorUpdate(reply *wire.MapUpdate) (err error) {
 	if n.clusterMap.Load() == nil {
-		clusterMap, err := n.mapBackup.ApplyServerUpdate(update)
-		if err != nil || clusterMap == nil {
-			return fmt.Errorf("first cluster map, version %d: %w", update.Version, err)
-		}
-		if err := cmp.Or(n.checkLegacyLosses(clusterMap), n.checkRecoveryID(&clusterMap.History)); err != nil {
-			return err
-		}
-		if err := n.openShards(clusterMap.Layout); err != nil {
-			return err
-		}
-		if self := clusterMap.GetNode(n.options.ID); self != nil {
-			n.extendWatermark(self)
-		}
-		n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
-		recovered := n.startShardRecovery()
-		n.clusterMap.Store(clusterMap)
-		n.checkDiskAgainstWatermarks()
-		n.startTask(func() { n.runRepairs(recovered) })
-		n.startTask(n.loadHints)
-		n.startTask(n.runAntiEntropy)
-	} else if err := n.installMap(update); err != nil {
+		err = n.installFirstMap(reply)
+	} else if reply.Update.Layout == (placement.Layout{}) {
+		reply.Update = placement.Update{} // The leader is too busy to send one.
+	} else {
+		err = n.history.FollowMonitors(reply.Update.GetHistory())
+	}
+	if err != nil {
 		return err
 	}
-	if n.isInitialized.Load() {
-		return nil
+	n.history.SetKey(reply.HistoryKey)
+	// The check of the disk precedes the map that registers this process.
+	n.handleDiskRecords(reply.Disks)
+	if err := n.installMap(&reply.Update); err != nil || n.isInitialized.Load() {
+		return err
 	}
 	return n.initializeDisk()
+}
+
+func (n *Node) installFirstMap(reply *wire.MapUpdate) error {
+	clusterMap, err := n.mapBackup.ApplyServerUpdate(&reply.Update)
+	if err != nil || clusterMap == nil {
+		return fmt.Errorf("first cluster map, version %d: %w", reply.Update.Version, err)
+	}
+	if err := n.history.Join(&clusterMap.History); err != nil {
+		return err
+	}
+	n.handleDiskRecords(reply.Disks)
+	if err := n.checkLegacyLosses(clusterMap); err != nil {
+		return err
+	}
+	if err := n.openShards(clusterMap.Layout); err != nil {
+		return err
+	}
+	if self := clusterMap.GetNode(n.options.ID); self != nil {
+		n.extendWatermark(self)
+	}
+	n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
+	recovered := n.startShardRecovery()
+	n.clusterMap.Store(clusterMap)
+	n.checkDiskAgainstWatermarks()
+	n.startTask(func() { n.runRepairs(recovered) })
+	n.startTask(n.loadHints)
+	n.startTask(n.runAntiEntropy)
+	return nil
 }
 
 // initializeDisk makes a node that has never voted a catch-up source for its
@@ -80,6 +96,7 @@ func (n *Node) initializeDisk() error {
 	var sequence wal.Sequence
 	for _, row := range clusterMap.Groups {
 		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {
+			n.history.AllowWrites()
 			var err error
 			if sequence, err = n.setCatchUpGeneration(row.Index, placement.InitialVersion); err != nil {
 				return err
@@ -96,8 +113,8 @@ func (n *Node) initializeDisk() error {
 
 // installMap advances the cluster map, which must not be nil.
 func (n *Node) installMap(update *placement.Update) error {
-	if update.Version <= n.clusterMap.Load().Version {
-		return nil
+	if err := n.history.AdoptHistory(update.GetHistory()); err != nil || update.Version <= n.clusterMap.Load().Version {
+		return err
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -106,16 +123,14 @@ func (n *Node) installMap(update *placement.Update) error {
 		return err
 	}
 	self := clusterMap.GetNode(n.options.ID)
-	if clusterMap.History.HasRecoverySince(n.clusterMap.Load().History.GetPosition()) {
-		err = n.checkRecoveryID(&clusterMap.History)
-	}
-	if err := cmp.Or(err, n.prepareRegistration(self)); err != nil {
+	if err := n.prepareRegistration(self); err != nil {
 		n.options.OnFatalError(err)
 		return err
 	}
 	n.clusterMap.Store(clusterMap)
 	if self != nil && self.BootID == n.bootID && !n.isRegistered.Load() {
 		n.beginWatermark(self)
+		n.history.AllowWrites()
 		n.isRegistered.Store(true)
 	}
 	channels.Notify(n.mapChanged)
@@ -156,42 +171,7 @@ func (n *Node) fetchMap(source transport.Endpoint, timeout time.Duration) error 
 	if err != nil {
 		return err
 	}
-	if body.Update.Version <= n.clusterMap.Load().Version {
-		return nil
-	}
-	// The monitors decide whether the node may continue. With that map it would be a source first.
-	if n.witness.getRecords().ProvesRestore(body.Update.Nodes) {
-		return fmt.Errorf("map version %d: %w", body.Update.Version, wire.StatusLostHistory)
-	}
-	if isFromNode := source.ServerName != transport.AnyMonitorName; isFromNode && n.mayBeOfOtherHistory(&body.Update) {
-		return fmt.Errorf("map version %d has other registrations than version %d, so one of them may be of a history that a restore has discarded",
-			body.Update.Version, n.clusterMap.Load().Version)
-	}
 	return n.installMap(&body.Update)
-}
-
-// mayBeOfOtherHistory reports whether only the monitors can tell if update follows the node's map. An update that replaces
-// this process needs proof of a common history. The process installs it in neither case, so only its exit waits for a monitor.
-func (n *Node) mayBeOfOtherHistory(update *placement.Update) bool {
-	clusterMap := n.getRegisteredMap()
-	if clusterMap == nil {
-		return n.clusterMap.Load().ContradictsRows(update.Nodes)
-	}
-	self := clusterMap.GetNode(n.options.ID)
-	isReplaced := slices.ContainsFunc(update.Nodes, func(row placement.Node) bool {
-		return row.ID == self.ID && row.GetRegistration() != self.GetRegistration()
-	})
-	return clusterMap.ContradictsRows(update.Nodes) || isReplaced && !clusterMap.SharesHistory(update.Nodes, self.BootVersion)
-}
-
-// createMapUpdate answers a wire.GetMap. A node also gets the unchanged node rows, with which it recognizes a map of another history.
-func (n *Node) createMapUpdate(peer *transport.Peer, since uint64) *wire.MapUpdate {
-	clusterMap := n.getNewestMap()
-	update := clusterMap.CreateUpdate(since)
-	if peer.Role == transport.RoleNode && since < clusterMap.Version {
-		update.Nodes = clusterMap.Nodes
-	}
-	return &wire.MapUpdate{Update: update}
 }
 
 // checkRequester returns status unless the node's map has registered the process bootID of peer. A node that has missed

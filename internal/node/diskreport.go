@@ -6,7 +6,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -38,11 +37,9 @@ func (t *flushTrigger) FinishNotify() { channels.Notify(t.heartbeatRequest) }
 // addDiskReport completes heartbeat with the disk positions, and makes trigger wait for the first flush that they omit.
 func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
 	heartbeat.Disks = n.witness.getRecords()
-	clusterMap := n.clusterMap.Load()
-	if clusterMap == nil {
+	if n.clusterMap.Load() == nil {
 		return
 	}
-	heartbeat.MinIncarnation = n.getMinIncarnation(clusterMap)
 	if !trigger.isWaiting.Load() && trigger.limiter.Allow() {
 		trigger.isWaiting.Store(true)
 		commitLog, _ := n.locks.GetLogs()
@@ -54,7 +51,7 @@ func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
 }
 
 // notifyWitnesses sends the disk's position directly, for as long as no monitor passes it on.
-// It also follows the witnesses' map, because clients ignore a node that is far behind it.
+// It also follows the witnesses' map, so that the node can serve the clients that have it.
 func (n *Node) notifyWitnesses() {
 	clusterMap := n.getRegisteredMap()
 	if clusterMap == nil {
@@ -80,18 +77,5 @@ func (n *Node) handleDiskRecords(records wire.DiskRecords) {
 	n.checkDisk(records[0].Position)
 	if n.clusterMap.Load() != nil {
 		n.witness.assignRecords(records[1:])
-	}
-}
-
-// handleDirectHeartbeat takes the position of sender. A process that this node's map lacks may have started
-// on a restored disk, so it cannot replace a position of another incarnation, which would prove that.
-func (n *Node) handleDirectHeartbeat(sender placement.NodeID, heartbeat *wire.Heartbeat) {
-	isAccepted := heartbeat.Disks.GetCommitLogPosition(sender).Incarnation == n.witness.getRecords().GetCommitLogPosition(sender).Incarnation
-	if clusterMap := n.getNewestMap(); !isAccepted && clusterMap != nil {
-		row := clusterMap.GetNode(sender)
-		isAccepted = row != nil && row.BootID == heartbeat.Report.BootID
-	}
-	if isAccepted {
-		n.witness.raisePosition(sender, heartbeat.Disks)
 	}
 }

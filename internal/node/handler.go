@@ -46,16 +46,16 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		return
 	}
 	if request, isHeartbeat := request.(*wire.Heartbeat); isHeartbeat {
-		n.handleDirectHeartbeat(peer.Node, request)
+		n.witness.raisePosition(peer.Node, request.Disks)
 		c.queueReply(nil, nil)
 		return
 	}
-	if _, isGetMap := request.(*wire.GetMap); n.clusterMap.Load() == nil && (!isGetMap || n.mapBackup == nil) {
+	if _, isGetMap := request.(*wire.GetMap); n.clusterMap.Load() == nil && !isGetMap {
 		c.queueReply(nil, errNoMap)
 		return
 	}
 	if clusterMap := n.clusterMap.Load(); clusterMap != nil {
-		if err := cmp.Or(checkClientVersion(clusterMap, peer), validateRequest(clusterMap.Layout, request)); err != nil {
+		if err := cmp.Or(checkClientVersion(clusterMap, peer), validateRequest(clusterMap.Layout, request), n.checkRegistration(request)); err != nil {
 			c.queueReply(nil, err)
 			return
 		}
@@ -100,7 +100,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
 	case *wire.GetMap:
-		c.queueReply(n.createMapUpdate(peer, request.Since), nil)
+		c.queueReply(n.createMapUpdate(request))
 	case *wire.ListShards:
 		c.replyInBackground(func() (list wire.Message, err error) {
 			if err := n.checkRequester(peer, request.BootID, wire.StatusStaleGeneration); err != nil {

@@ -3,11 +3,11 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -106,8 +106,6 @@ func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat
 		}
 		if err == nil {
 			channels.TrySend(updates, body)
-		} else if errors.Is(err, wire.StatusLostHistory) {
-			n.options.OnFatalError(fmt.Errorf("%w: %w", ErrLostHistory, err))
 		}
 		outcome <- err
 	}))
@@ -128,15 +126,10 @@ func (n *Node) awaitHeartbeat(outcome <-chan error) error {
 // handleMonitorUpdates returns false after a fatal error.
 func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
 	for len(updates) > 0 {
-		reply, isFirstMap := <-updates, n.clusterMap.Load() == nil
-		// The check of the disk precedes the map that registers this process.
-		n.handleDiskRecords(reply.Disks)
-		if err := n.handleMonitorUpdate(&reply.Update); err != nil {
+		// The monitors refuse the next heartbeat of a node that conflicts with them.
+		if err := n.handleMonitorUpdate(<-updates); err != nil && !errors.Is(err, placement.ErrHistoryConflict) {
 			n.options.OnFatalError(err)
 			return false
-		}
-		if isFirstMap {
-			n.handleDiskRecords(reply.Disks)
 		}
 	}
 	return true

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -62,7 +63,7 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, markerPrefix) && name != markerName }); index >= 0 {
 		return fmt.Errorf("the data directory belongs to another node or cluster: it has the entry %s, expected %s", names[index], markerName)
 	}
-	switch dataIndex := slices.IndexFunc(names, isNodeData); {
+	switch dataIndex := slices.IndexFunc(names, diskhistory.IsNodeData); {
 	case actual != nil:
 		// A directory of an earlier release has no marker, and must also open on a full disk.
 		if err := fileSystem.CreateDirectory(markerName); err != nil && !durable.IsDiskFullError(err) {
@@ -82,10 +83,6 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 		return err
 	}
 	return fileSystem.CreateDirectory(markerName)
-}
-
-func isNodeData(name string) bool {
-	return slices.Contains([]string{"locks", "shards", "hints", mapBackupPath, witnessPath, watermarkPath}, name)
 }
 
 // readIdentity returns nil if the file is missing or damaged.

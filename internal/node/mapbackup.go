@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -14,13 +16,11 @@ import (
 )
 
 // The file at mapBackupPath holds a recent map, as placement.Map.EncodeUpdate
-// writes it. The node never acts on that map. It reports its version, so that
-// monitors that have lost their disks notice, and serves it, so that an operator
-// can restore them.
+// writes it. The node never acts on that map. It serves it, so that an operator can restore the monitors.
 const mapBackupPath = "map"
 
-// readMapBackup returns nil if there is no backup.
-func readMapBackup(fileSystem disk.FileSystem) (*placement.Map, error) {
+// readMapBackup returns nil if there is no backup. It adds the backup's history to tracker.
+func readMapBackup(fileSystem disk.FileSystem, tracker *diskhistory.Tracker) (*placement.Map, error) {
 	content, err := readFile(fileSystem, mapBackupPath, wire.MaxMessageSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -28,14 +28,35 @@ func readMapBackup(fileSystem disk.FileSystem) (*placement.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (*placement.Map)(nil).ApplyEncodedUpdate(content)
+	backup, err := (*placement.Map)(nil).ApplyEncodedUpdate(content)
+	if backup == nil {
+		return nil, err
+	}
+	if tracker.AddStoredHistory(&backup.History); !tracker.GetDiskHistory().CoversPosition(backup.GetPosition()) {
+		return nil, fmt.Errorf("it is at position %v, and the data directory at %v", backup.GetPosition(), tracker.GetDiskHistory().GetPosition())
+	}
+	return backup, nil
 }
 
-// getNewestMap returns the current map, or else the backup, or nil.
-func (n *Node) getNewestMap() *placement.Map { return cmp.Or(n.clusterMap.Load(), n.mapBackup) }
+// createMapUpdate answers request from the current map, or else from the backup.
+func (n *Node) createMapUpdate(request *wire.GetMap) (*wire.MapUpdate, error) {
+	clusterMap, reply := cmp.Or(n.clusterMap.Load(), n.mapBackup), &wire.MapUpdate{}
+	if request.IsStored && n.history.GetState() != diskhistory.Written {
+		clusterMap = n.mapBackup
+	}
+	if clusterMap != nil {
+		reply.Update = clusterMap.CreateUpdate(request.Since)
+	}
+	if request.IsStored {
+		reply.Update.History = *n.history.GetDiskHistory()
+	} else if clusterMap == nil {
+		return nil, errNoMap
+	}
+	return reply, nil
+}
 
 func (n *Node) runMapBackups() {
-	for {
+	for n.history.AwaitFirstWrite(n.ctx) {
 		select {
 		case <-n.mapBackupRequest:
 		case <-n.ctx.Done():

@@ -19,6 +19,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/clientreports"
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
@@ -80,6 +81,7 @@ type Node struct {
 	// isFirstProcess says that no earlier process of the node has voted.
 	isFirstProcess atomic.Bool
 	locks          *logstore.Store
+	history        *diskhistory.Tracker
 	counters       counters
 	recordRate     rateMeter
 	diskCheck      diskCheck
@@ -152,14 +154,20 @@ func Start(options Options) (*Node, error) {
 	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
 		return nil, err
 	}
+	history, err := diskhistory.OpenTracker(options.FileSystem)
+	if err != nil {
+		return nil, err
+	}
+	options.Network = transport.BindHistory(options.Network, history)
 	locks, err := logstore.Open(options.FileSystem, "locks", logstore.Options{
 		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval,
+		BeginWrite: history.BeginWrite,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the lock store: %w", err)
 	}
 	n := &Node{
-		options: options, locks: locks, stalls: stalls, startTime: time.Now(),
+		options: options, locks: locks, history: history, stalls: stalls, startTime: time.Now(),
 		bootID:           rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1,
 		diskCheck:        diskCheck{incarnationLock: make(chan struct{}, 1)},
 		witness:          witness{saveRequest: make(chan struct{}, 1)},
@@ -174,7 +182,10 @@ func Start(options Options) (*Node, error) {
 		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),
 		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),
 	}
-	if n.mapBackup, err = readMapBackup(options.FileSystem); err != nil {
+	if logged := locks.GetHistory(); logged != nil {
+		history.AddStoredHistory(logged)
+	}
+	if n.mapBackup, err = readMapBackup(options.FileSystem, history); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)
 	}
 	if n.witness.records, err = readWitnessFile(options.FileSystem); err != nil {
@@ -187,6 +198,7 @@ func Start(options Options) (*Node, error) {
 	n.admission.MaxWait, n.admission.StartGoroutine = servertiming.MaxAdmissionWait, n.startTask
 	n.startTask(n.runHeartbeats)
 	n.startTask(n.runMaintenance)
+	n.startTask(func() { history.RunStores(n.ctx, options.Logger) })
 	n.startTask(n.runMapBackups)
 	n.startTask(n.runWitnessSaves)
 	return n, nil
@@ -198,10 +210,10 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions.Layout, shardOptions.SegmentSize, shardOptions.ErasureInterval = layout, n.options.SegmentSize, n.options.ErasureInterval
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
 	shardOptions.GetCommitLogSize = n.locks.GetLiveSize
-	if n.shards, err = shardstore.New(n.options.FileSystem, shardDirectory, shardOptions); err != nil {
+	if n.shards, err = shardstore.New(n.history.GuardWrites(), shardDirectory, shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}
-	n.hints = hintstore.New(n.options.FileSystem, layout)
+	n.hints = hintstore.New(n.history.GuardWrites(), layout)
 	n.repairer = n.createRepairer(layout)
 	n.groups = make([]group, layout.GroupCount)
 	return nil

@@ -202,5 +202,5 @@ func (n *Node) storeRequirements(request *wire.StoreRequirements) error {
 	if err := n.flushCommitLog(); err != nil || request.RecoveryID == 0 {
 		return err
 	}
-	return n.storeRecoveryID(request.RecoveryID)
+	return n.history.StoreRecoveryID(request.RecoveryID)
 }

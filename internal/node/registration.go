@@ -10,13 +10,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // ErrReplaced is the fatal error of a process whose registration has ended.
 var ErrReplaced = errors.New("the monitors have replaced this process")
-
-// ErrLostHistory is the fatal error of a process whose disk may have commits that the cluster has given up.
-var ErrLostHistory = errors.New("the data directory may have lost commits, which would replace newer ones")
 
 // awaitsPredecessor reports whether the process of self may be running, and has had no time to show that to the monitors.
 // A process that a watermark names has ended, because it has released the memory or written the file.
@@ -38,6 +36,18 @@ func (n *Node) prepareRegistration(self *placement.Node) error {
 	case self.BootID != n.bootID:
 		n.extendWatermark(self)
 		channels.Notify(n.heartbeatRequest)
+	}
+	return nil
+}
+
+// checkRegistration refuses the requests that would change a shard or a hint before the disk stores history positions.
+func (n *Node) checkRegistration(request wire.Message) error {
+	if n.isRegistered.Load() {
+		return nil
+	}
+	switch request.(type) {
+	case *wire.WriteShard, *wire.FenceShard, *wire.WriteHint:
+		return fmt.Errorf("%w: the monitors have not registered its process yet", wire.StatusNotReady)
 	}
 	return nil
 }

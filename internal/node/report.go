@@ -56,7 +56,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	report := wire.NodeReport{
 		Node: n.options.ID, BootID: n.bootID, MapVersion: cmp.Or(clusterMap, n.mapBackup).GetVersion(), Uptime: time.Since(n.startTime),
 		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
-		MaxClusterVersion: placement.LatestClusterVersion,
+		MaxClusterVersion: placement.LatestClusterVersion, RecoveryID: n.history.GetRecoveryID(), Position: n.history.GetDiskHistory().GetPosition(),
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "received_requests", Value: n.counters.receivedRequests.Load()},
 			wire.Counter{Name: "dropped_requests", Value: n.counters.droppedRequests.Load()},

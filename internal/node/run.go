@@ -27,7 +27,18 @@ const heapGoal = 256 << 20
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
 // It follows the list of monitors in configPath, the file from which configuration was loaded.
-func Run(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) (err error) {
+func Run(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) error {
+	for {
+		err := runProcess(ctx, configuration, configPath, logger)
+		if !errors.Is(err, ErrHistoryChanged) {
+			return err
+		}
+		logger.Warn("starting again", "reason", err)
+	}
+}
+
+// runProcess is Run for one boot ID.
+func runProcess(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) (err error) {
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
 		return err

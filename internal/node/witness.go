@@ -122,7 +122,7 @@ func writeWitnessSlot(fileSystem disk.FileSystem, slotIndex int, records wire.Di
 }
 
 func (n *Node) runWitnessSaves() {
-	for slotIndex, hasFailed := 0, false; ; {
+	for slotIndex, hasFailed := 0, false; n.history.AwaitFirstWrite(n.ctx); {
 		select {
 		case <-n.witness.saveRequest:
 		case <-n.ctx.Done():

@@ -49,8 +49,8 @@ type Endpoint struct {
 	ServerName string
 	// Registration, if set, is the only process of a node whose replies count; see EnforceRegistration.
 	Registration placement.Registration
-	// MinMapVersion is the earliest cluster map with which that process's replies count; see CheckMapVersion.
-	MinMapVersion uint64
+	// History, if set, is that of the sender. A server of another history neither executes the request nor has its reply counted.
+	History HistoryKeeper
 }
 
 // GetNodeName returns the server name that only the certificate of node id has.

@@ -24,10 +24,10 @@ const (
 var errConnectionClosed = errors.New("connection closed by the server")
 
 type pendingCall struct {
-	completion    Completion
-	startTime     time.Time
-	registration  placement.Registration
-	minMapVersion uint64
+	completion   Completion
+	startTime    time.Time
+	registration placement.Registration
+	history      HistoryKeeper
 }
 
 // clientConnection matches the replies on one connection to their requests.
@@ -68,11 +68,11 @@ func (c *clientConnection) startCall(endpoint Endpoint, request wire.Message, co
 	if err != nil {
 		return err
 	}
-	if err := c.addCall(requestID, pendingCall{completion, time.Now(), endpoint.Registration, endpoint.MinMapVersion}); err != nil {
+	if err := c.addCall(requestID, pendingCall{completion, time.Now(), endpoint.Registration, endpoint.History}); err != nil {
 		c.buffers.putBuffer(buffer)
 		return err
 	}
-	c.queueFrame(buffer)
+	c.queueFrame(buffer, endpoint.GetHistory())
 	c.flushFrames()
 	return nil
 }
@@ -155,8 +155,8 @@ func (c *clientConnection) handleFrame(received frame) error {
 	c.callsMutex.Unlock()
 	if isPending {
 		err := EnforceRegistration(call.registration, &c.reply)
-		if mapErr := CheckMapVersion(call.minMapVersion, &c.reply); mapErr != nil {
-			call.completion.Complete(nil, c.client.describeError(c.key, mapErr))
+		if historyErr := AdoptReplyHistory(call.history, c.peerHistory, &c.reply); historyErr != nil {
+			call.completion.Complete(nil, c.client.describeError(c.key, historyErr))
 		} else {
 			call.completion.Complete(&c.reply, nil)
 		}

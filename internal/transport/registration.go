@@ -31,16 +31,3 @@ func EnforceRegistration(expected placement.Registration, reply *wire.Reply) err
 	}
 	return err
 }
-
-// CheckMapVersion returns an error if reply is a success from a process whose map is before minVersion, which is Endpoint.MinMapVersion.
-// Every Network passes on that error in place of the reply. It has no status, because the request has taken effect.
-func CheckMapVersion(minVersion uint64, reply *wire.Reply) error {
-	if reply.Status != wire.StatusOK || reply.Clock.BootID == 0 || reply.MapVersion >= minVersion {
-		return nil
-	}
-	switch reply.Body.(type) {
-	case *wire.MapUpdate, *wire.NodeReport:
-		return nil
-	}
-	return fmt.Errorf("the node has map version %d, expected at least %d: it has missed the restarts of most other members", reply.MapVersion, minVersion)
-}

@@ -56,7 +56,7 @@ func (c *serverConnection) handleFrame(received frame) error {
 	if revocations, isRevocations := body.(*wire.Revocations); isRevocations {
 		c.server.acceptRevocations(revocations, call)
 	} else {
-		c.server.handler.HandleRequest(&c.peer, body, call)
+		DispatchRequest(c.server.handler, &c.peer, c.peerHistory, body, call)
 		wire.ReleaseRequest(body)
 	}
 	return nil
@@ -73,7 +73,7 @@ func (c *serverConnection) queueReply(requestID uint64, reply *wire.Reply) {
 		c.queueReply(requestID, &wire.Reply{Status: wire.StatusInternal, Detail: "encode reply: " + err.Error()})
 		return
 	}
-	c.queueFrame(buffer)
+	c.queueFrame(buffer, GetHandlerHistory(c.server.handler))
 }
 
 func (c *serverConnection) createOutgoingPayload() codec.Value { return new(wire.Reply) }

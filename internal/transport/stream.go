@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 const (
@@ -54,13 +55,17 @@ type stream struct {
 	isDisconnected atomic.Bool
 	// announced is the last result of RevocationList.Encode that was sent.
 	announced atomic.Pointer[[]byte]
-	// readMutex guards reader. The poller or one of its helpers holds it, or a caller that has borrowed the input.
+	// readMutex guards reader and peerHistory. The poller or one of its helpers holds it, or a caller that has borrowed the input.
 	readMutex sync.Mutex
 	reader    frameReader
+	// peerHistory is the other end's last announcement, or nil.
+	peerHistory *placement.History
 
 	mutex sync.Mutex
 	link
 	poller *poller
+	// sentHistory is that of the last queued frame.
+	sentHistory *placement.History
 	// events is the set that the poller reports for the socket.
 	events uint32
 	// queue holds whole frames. The first queueOffset bytes of queue[0] have been encrypted.
@@ -102,10 +107,15 @@ func (s *stream) attachLink(connection link, assigned *poller) error {
 	return nil
 }
 
-// queueFrame takes ownership of buffer, which is from s.buffers.
-func (s *stream) queueFrame(buffer *[]byte) {
+// queueFrame takes ownership of buffer, which is from s.buffers. The frame is sent under history, which may be nil.
+func (s *stream) queueFrame(buffer *[]byte, history *placement.History) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.announceHistoryLocked(history)
+	s.queueFrameLocked(buffer)
+}
+
+func (s *stream) queueFrameLocked(buffer *[]byte) {
 	if s.discardsOutput {
 		s.buffers.putBuffer(buffer)
 		return
@@ -240,7 +250,7 @@ func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int32) {
 		switch {
 		case err == nil:
 			frameCount++
-			err = s.owner.handleFrame(next)
+			err = s.receiveFrame(next)
 		case errors.Is(err, errWouldBlock) && !hasReceived:
 			hasReceived = true
 			if err = s.socket.receiveInput(ciphertext); err == nil {

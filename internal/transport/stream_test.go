@@ -30,7 +30,7 @@ func TestSendersDoNotSpinWhileCloseWaitsForSystemCall(t *testing.T) {
 	go s.closeStream(net.ErrClosed)
 	require.Eventually(t, func() bool { return s.poller.countStreams() == 0 }, timeout, time.Millisecond)
 	require.Eventually(t, func() bool {
-		s.queueFrame(s.buffers.getBuffer())
+		s.queueFrame(s.buffers.getBuffer(), nil)
 		return true
 	}, timeout, time.Millisecond, "queueFrame waits for closeStream")
 }

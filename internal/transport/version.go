@@ -39,6 +39,9 @@ func (s *stream) convertFramesLocked(buffer *[]byte) {
 	for source.Len() > 0 {
 		payload := s.owner.createOutgoingPayload()
 		next, err := reader.readFrame(source, nil)
+		if err == nil && next.requestID == historyFrameID {
+			continue
+		}
 		if err == nil {
 			err = next.decodePayload(payload, wire.MaxProtocolVersion, true)
 		}

@@ -30,6 +30,8 @@ type monitorSet struct {
 	// terms holds the leader term that each monitor believes it has, or 0.
 	terms    [monitorCount]atomic.Uint64
 	lastTerm atomic.Uint64
+	// startCount gives each process its own seed.
+	startCount atomic.Uint64
 	// losesSaveReply makes the next save fail after it has taken effect.
 	losesSaveReply atomic.Bool
 
@@ -61,7 +63,7 @@ func (s *monitorSet) startProcesses() {
 		run := func(p *process) {
 			running := monitor.New(monitor.Options{
 				Store: monitorStore{s, &s.terms[index]}, InitialMap: s.initialMap, Timeouts: s.cluster.Timeouts,
-				Network: p, Logger: newLogger(endpoint.Address),
+				Seed: s.startCount.Add(1), Network: p, Logger: newLogger(endpoint.Address),
 			})
 			p.Serve(running)
 			running.Run(p.ctx)

@@ -120,8 +120,11 @@ type Monitor struct {
 	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// MapVersion is known for the leader only.
 	MapVersion uint64 `json:"map_version,omitempty"`
-	// IsMapObsolete says that the nodes hold a newer map than the leader.
+	// IsMapObsolete says that the leader does not change the map, because of ConflictingNodes.
 	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
+	// ConflictingNodes lists the running nodes whose disks are of another history than the leader.
+	ConflictingNodes []placement.NodeID `json:"conflicting_nodes,omitempty"`
+	// Version is the release of a reachable monitor.
 	// Zone and Version, which is its release, are known for a reachable monitor.
 	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`

@@ -44,14 +44,6 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 		return nil, err
 	}
 	m = collector.advanceMap(ctx, m)
-	for index, monitor := range monitors {
-		// The leader may have answered before it published m.
-		if monitor.IsLeader && monitor.MapVersion < m.Version {
-			monitor = collector.queryMonitor(ctx, monitorEndpoints[index])
-			monitor.IsMapObsolete = monitor.IsLeader && monitor.MapVersion < m.Version
-			monitors[index] = monitor
-		}
-	}
 	cluster := Evaluate(m, collector.reports, collector.audit)
 	cluster.Monitors = monitors
 	if cluster.Health != Unavailable && len(monitors) > 0 && !cluster.AreMonitorsHealthy() {
@@ -162,6 +154,7 @@ func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoin
 		Address: endpoint.Address, IsReachable: true,
 		IsLeader: report.IsLeader, HasMap: report.HasMap, IsDamaged: report.IsDamaged, LacksQuorum: report.LacksQuorum,
 		MapVersion: report.MapVersion, Version: report.Version, Zone: report.Zone,
+		IsMapObsolete: len(report.ConflictingNodes) > 0, ConflictingNodes: report.ConflictingNodes,
 	}
 }
 

@@ -1,77 +1,134 @@
 package status
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// CheckMapHistory fails if c.Map, the newest map, does not descend from the maps of several nodes. It can then be that of a node
-// that has missed a restore, and would bring back the discarded history. A single such node may have registered with empty monitors.
-// The maps of seeds locate the nodes that were restored at other addresses.
-func (c *Cluster) CheckMapHistory(ctx context.Context, network transport.Network, seeds []transport.Endpoint) error {
-	rows := c.listNodeAddresses(ctx, network, seeds)
-	requestCtx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	names := make([]string, len(rows))
-	var requests sync.WaitGroup
-	for index, node := range rows {
-		requests.Go(func() {
-			endpoint := transport.GetNodeEndpoint(&node)
-			endpoint.Registration = placement.Registration{}
-			m, err := fetchServerMap(requestCtx, network, endpoint)
-			if err != nil || m.Version > c.Map.Version {
-				return
-			}
-			// In one history, a node has stored the map of its own last registration, unless its disk has been restored.
-			if m.ContradictsRows(c.Map.Nodes) || m.Version < node.BootVersion && !listsStart(&node, m.GetNode(node.ID)) {
-				names[index] = node.ID.GetName()
-			}
-		})
-	}
-	requests.Wait()
-	slices.Sort(names)
-	if names = slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" }); len(names) > 1 {
-		return fmt.Errorf("map version %d is of another history than the maps of %s; stop those nodes to keep the history of that version, "+
-			"or the nodes that have missed their restore to keep theirs, and add --force", c.Map.Version, strings.Join(names, ", "))
-	}
-	return ctx.Err()
+// storedMap is what one node's disk depends on.
+type storedMap struct {
+	node    placement.NodeID
+	history *placement.History
+	// clusterMap is nil if the node has stored none. It can be earlier than history.
+	clusterMap *placement.Map
 }
 
-// listsStart reports whether row has the last start of earlier, which may be nil, and so descends from it.
-func listsStart(row, earlier *placement.Node) bool {
-	return earlier != nil && slices.ContainsFunc(row.Starts[:], func(start placement.Start) bool {
-		return start.BootVersion != 0 && start.BootVersion == earlier.BootVersion && start.MinIncarnation == earlier.Starts[0].MinIncarnation
-	})
-}
-
-// listNodeAddresses returns the rows of c.Map, and a copy for each other address that the map of a seed has for that node.
-func (c *Cluster) listNodeAddresses(ctx context.Context, network transport.Network, seeds []transport.Endpoint) []placement.Node {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	seedRows := make([][]placement.Node, len(seeds))
-	var requests sync.WaitGroup
-	for index, seed := range seeds {
-		requests.Go(func() {
-			if m, err := fetchServerMap(ctx, network, seed); err == nil {
-				seedRows[index] = m.Nodes
-			}
-		})
+// RestoreMap gives the monitors the longest history of the nodes, and the newest map in it, which it returns. It fails if two nodes conflict,
+// and without isForced if one does not answer. It asks the nodes at seeds, and at every address in their maps.
+func RestoreMap(ctx context.Context, network transport.Network, seeds []transport.Endpoint, isForced bool, callLeader func(wire.Message) error) (*placement.Map, error) {
+	stored := collectStoredMaps(ctx, network, seeds)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
 	}
-	requests.Wait()
-	rows := slices.Clone(c.Map.Nodes)
-	for _, other := range slices.Concat(seedRows...) {
-		isListed := func(row placement.Node) bool { return row.ID == other.ID && row.Address == other.Address }
-		if known := c.Map.GetNode(other.ID); known != nil && other.Address != "" && !slices.ContainsFunc(rows, isListed) {
-			row := *known
-			row.Address = other.Address
-			rows = append(rows, row)
+	newest, err := mergeStoredMaps(stored)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range Evaluate(newest, nil, nil).Nodes {
+		// Without the monitors' audit, a node that has left all its groups is not reported as drained.
+		isRemoved := newest.GetNode(node.ID).State.IsRemoved() && node.MemberCount+node.LeavingCount == 0
+		hasAnswered := slices.ContainsFunc(stored, func(answer storedMap) bool { return answer.node == node.ID })
+		if !isForced && !hasAnswered && !isRemoved && node.State != NodeLost {
+			return nil, fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", node.ID.GetName())
 		}
 	}
-	return rows
+	return newest, callLeader(&wire.RestoreMap{Update: newest.CreateUpdate(0)})
+}
+
+// mergeStoredMaps returns the newest map, with the longest history.
+func mergeStoredMaps(stored []storedMap) (newest *placement.Map, _ error) {
+	slices.SortFunc(stored, func(a, b storedMap) int {
+		return cmp.Or(cmp.Compare(a.history.Tick, b.history.Tick), cmp.Compare(a.node, b.node))
+	})
+	longest := new(placement.History)
+	for _, answer := range stored {
+		var err error
+		if longest, err = longest.MergeHistory(answer.history); err != nil {
+			return nil, describeConflict(stored)
+		}
+		if answer.clusterMap.GetVersion() > newest.GetVersion() {
+			newest = answer.clusterMap
+		}
+	}
+	if newest == nil {
+		return nil, errors.New("no node sent the cluster map")
+	}
+	newest.History = *longest
+	return newest, nil
+}
+
+// describeConflict takes stored in the order of its ticks.
+func describeConflict(stored []storedMap) error {
+	var covered, others []placement.NodeID
+	for _, answer := range stored {
+		if position := answer.history.GetPosition(); !stored[len(stored)-1].history.CoversPosition(position) {
+			others = append(others, answer.node)
+		} else if slices.ContainsFunc(stored, func(other storedMap) bool {
+			_, err := other.history.MergeHistory(answer.history)
+			return err != nil
+		}) {
+			covered = append(covered, answer.node)
+		}
+	}
+	slices.Sort(covered)
+	slices.Sort(others)
+	return fmt.Errorf("%w: the disks of %s are of another history than those of %s; stop the nodes whose history is to be discarded, and add --force",
+		placement.ErrHistoryConflict, placement.JoinNodeNames(covered), placement.JoinNodeNames(others))
+}
+
+// collectStoredMaps follows the addresses in all maps, because nodes may have been restored on other machines.
+func collectStoredMaps(ctx context.Context, network transport.Network, seeds []transport.Endpoint) (stored []storedMap) {
+	var mutex sync.Mutex
+	var requests sync.WaitGroup
+	isAsked := map[string]bool{"": true}
+	var askLocked func(address string)
+	askLocked = func(address string) {
+		if isAsked[address] {
+			return
+		}
+		isAsked[address] = true
+		requests.Go(func() {
+			answer, err := fetchStoredMap(ctx, network, transport.Endpoint{Address: address, ServerName: transport.AnyNodeName})
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if stored = append(stored, answer); answer.clusterMap != nil {
+				for _, row := range answer.clusterMap.Nodes {
+					askLocked(row.Address)
+				}
+			}
+		})
+	}
+	mutex.Lock()
+	for _, seed := range seeds {
+		askLocked(seed.Address)
+	}
+	mutex.Unlock()
+	requests.Wait()
+	return stored
+}
+
+func fetchStoredMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (storedMap, error) {
+	reportCtx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	report, err := transport.Fetch[*wire.NodeReport](reportCtx, network, endpoint, transport.ClassControl, &wire.GetNodeReport{})
+	if err != nil {
+		return storedMap{}, err
+	}
+	reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{IsStored: true})
+	if err != nil {
+		return storedMap{}, err
+	}
+	clusterMap, err := (*placement.Map)(nil).ApplyUpdate(&reply.Update)
+	return storedMap{report.Node, reply.Update.GetHistory(), clusterMap}, err
 }

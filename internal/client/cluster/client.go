@@ -72,7 +72,7 @@ type Client struct {
 	newerMapBackoff, anyNodeBackoff mapRequestBackoff
 	// unansweredRequestTime is zero if a server has returned a map since the last request to a node.
 	unansweredRequestTime time.Time
-	restoreCheckTime      time.Time
+	comparisonTime        time.Time
 }
 
 // NewClient returns a client that uses the network and the clock of options. It contacts no server yet.

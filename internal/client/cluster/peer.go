@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/latency"
@@ -55,6 +56,9 @@ func (c *Client) ObserveReply(node placement.NodeID, reply *wire.Reply, err erro
 	view := c.view.Load()
 	SetFlag(&view.GetPeer(node).isUnreachable, err != nil)
 	if err != nil {
+		if errors.Is(err, placement.ErrHistoryConflict) {
+			c.sendMapRequest(node, &c.anyNodeBackoff)
+		}
 		return
 	}
 	SetFlag(&view.GetPeer(node).isDiskFull, reply.IsDiskFull)

@@ -102,12 +102,14 @@ func (c *Client) publishViewLocked(previous *View, clusterMap *placement.Map) {
 	view.GetHosts = sync.OnceValue(func() placement.HostTable { return placement.NewHostTable(clusterMap.Nodes) })
 	view.endpoints = make([]transport.Endpoint, len(clusterMap.Nodes))
 	copy(view.endpoints, previous.endpoints)
-	minMapVersions := clusterMap.ListMinMapVersions()
 	for index := range clusterMap.Nodes {
 		if node := &clusterMap.Nodes[index]; node.Version > previous.GetVersion() || index >= len(previous.endpoints) {
 			view.endpoints[index] = transport.GetNodeEndpoint(node)
 		}
-		view.endpoints[index].MinMapVersion = minMapVersions[index]
+		// On timeline 0 a position has no signature, and proves nothing.
+		if clusterMap.HasTimelines() {
+			view.endpoints[index].History = view.Tracker
+		}
 		if index == len(view.peers) {
 			view.peers = append(view.peers, &Peer{Rank: c.random.Uint64()})
 		}

@@ -14,8 +14,8 @@ import (
 
 // The map is stored as a log, so that a version costs the rows that changed:
 //
-//	version                  the latest map version, in decimal
-//	entries/<16 hex digits>  the update that yields that version; the first is a whole map
+//	version                  the latest tick in decimal, and after a space the ID of its timeline unless that is 0
+//	entries/<16 hex digits>  the update that yields that tick; the first is a whole map
 //
 // An entry is a result of placement.Map.EncodeUpdate.
 const (
@@ -26,7 +26,16 @@ const (
 // minUpdateSize is the size in bytes that the updates must reach before a whole map replaces them.
 const minUpdateSize = 64 << 10
 
-func getEntryKey(version uint64) string { return fmt.Sprintf("%s%016x", entryPrefix, version) }
+func getEntryKey(tick uint64) string { return fmt.Sprintf("%s%016x", entryPrefix, tick) }
+
+// formatVersion returns the value of versionKey for m, which may be nil.
+func formatVersion(m *placement.Map) string {
+	position := m.GetPosition()
+	if position.TimelineID == 0 {
+		return strconv.FormatUint(position.Tick, 10)
+	}
+	return fmt.Sprintf("%d %016x", position.Tick, position.TimelineID)
+}
 
 // HasMap reports whether this member's own copy holds a map. It needs no quorum.
 func (s *Store) HasMap(ctx context.Context) (bool, error) {
@@ -49,16 +58,16 @@ func decodeMap(versions, entries []*mvccpb.KeyValue) (m *placement.Map, err erro
 		if m, err = m.ApplyEncodedUpdate(entry.Value); err != nil {
 			return nil, fmt.Errorf("read etcd key %q: %w", entry.Key, err)
 		}
-		if string(entry.Key) != getEntryKey(m.GetVersion()) {
-			return nil, fmt.Errorf("etcd key %q holds map version %d", entry.Key, m.GetVersion())
+		if string(entry.Key) != getEntryKey(m.GetPosition().Tick) {
+			return nil, fmt.Errorf("etcd key %q holds tick %d", entry.Key, m.GetPosition().Tick)
 		}
 	}
 	actual := "0"
 	if len(versions) > 0 {
 		actual = string(versions[0].Value)
 	}
-	if actual != strconv.FormatUint(m.GetVersion(), 10) {
-		return nil, fmt.Errorf("etcd key %s says %q, expected %d", versionKey, actual, m.GetVersion())
+	if actual != formatVersion(m) {
+		return nil, fmt.Errorf("etcd key %s says %q, expected %s", versionKey, actual, formatVersion(m))
 	}
 	return m, nil
 }
@@ -75,14 +84,14 @@ func (s *Store) countEntry(entry []byte, isWholeMap bool) {
 func (s *Store) commitIfCurrent(ctx context.Context, expected *placement.Map, operations ...clientv3.Op) (int64, error) {
 	condition := clientv3.Compare(clientv3.CreateRevision(versionKey), "=", 0)
 	if expected != nil {
-		condition = clientv3.Compare(clientv3.Value(versionKey), "=", strconv.FormatUint(expected.Version, 10))
+		condition = clientv3.Compare(clientv3.Value(versionKey), "=", formatVersion(expected))
 	}
 	response, err := s.client.Txn(ctx).If(condition).Then(operations...).Commit()
 	if err != nil {
 		return 0, fmt.Errorf("etcd transaction: %w", err)
 	}
 	if !response.Succeeded {
-		return 0, fmt.Errorf("%w: expected %d", monitor.ErrVersionConflict, expected.GetVersion())
+		return 0, fmt.Errorf("%w: expected %v", monitor.ErrVersionConflict, expected.GetPosition())
 	}
 	return response.Header.Revision, nil
 }
@@ -94,16 +103,18 @@ func (s *Store) SaveMap(ctx context.Context, previous, next *placement.Map) erro
 		_, err := s.commitIfCurrent(ctx, previous, clientv3.OpGet(versionKey))
 		return err
 	}
-	operations := []clientv3.Op{clientv3.OpPut(versionKey, strconv.FormatUint(next.Version, 10))}
-	since := previous.GetVersion()
+	operations := []clientv3.Op{clientv3.OpPut(versionKey, formatVersion(next))}
+	since, tick := previous.GetVersion(), next.History.Tick
 	// A version that is not the successor of previous is a restored map, unrelated to it.
-	isWholeMap := previous == nil || next.Version != since+1 || s.updateSize > max(s.wholeMapSize, minUpdateSize)
+	isWholeMap := previous == nil || tick != previous.GetNextVersion() || !next.History.CoversPosition(previous.GetPosition()) ||
+		s.updateSize > max(s.wholeMapSize, minUpdateSize)
 	if isWholeMap {
 		since = 0
-		operations = append(operations, clientv3.OpDelete(entryPrefix, clientv3.WithRange(getEntryKey(next.Version))))
+		operations = append(operations, clientv3.OpDelete(entryPrefix, clientv3.WithRange(getEntryKey(tick))),
+			clientv3.OpDelete(getEntryKey(tick+1), clientv3.WithRange(clientv3.GetPrefixRangeEnd(entryPrefix))))
 	}
 	entry := next.EncodeUpdate(since)
-	operations = append(operations, clientv3.OpPut(getEntryKey(next.Version), string(entry)))
+	operations = append(operations, clientv3.OpPut(getEntryKey(tick), string(entry)))
 	revision, err := s.commitIfCurrent(ctx, previous, operations...)
 	if err != nil {
 		return err

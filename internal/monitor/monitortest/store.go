@@ -33,8 +33,8 @@ func (s *MemoryStore) LoadMap(context.Context) (*placement.Map, error) {
 func (s *MemoryStore) SaveMap(_ context.Context, previous, next *placement.Map) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.latest.GetVersion() != previous.GetVersion() {
-		return fmt.Errorf("%w: %d, expected %d", monitor.ErrVersionConflict, s.latest.GetVersion(), previous.GetVersion())
+	if s.latest.GetPosition() != previous.GetPosition() {
+		return fmt.Errorf("%w: %v, expected %v", monitor.ErrVersionConflict, s.latest.GetPosition(), previous.GetPosition())
 	}
 	s.latest = next
 	return nil

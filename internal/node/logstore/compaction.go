@@ -20,7 +20,7 @@ type recordMove struct {
 
 // compactCommitSegment copies the live entries up to segment to the end of the commit log.
 func (s *Store) compactCommitSegment(segment uint64) error {
-	if err := s.compactGroupStates(segment); err != nil {
+	if err := errors.Join(s.compactHistory(segment), s.compactGroupStates(segment)); err != nil {
 		return err
 	}
 	var moves []recordMove

@@ -44,6 +44,8 @@ const (
 	kindLostChunk
 	// kindRecordEpoch has no payload, and raises the epoch of an earlier entry of the same record.
 	kindRecordEpoch
+	// kindHistory holds the history under which the later entries were written. The last one wins.
+	kindHistory
 )
 
 type entry struct {
@@ -60,6 +62,7 @@ type entry struct {
 	floors      wire.Floors
 	chunkID     wire.ChunkID
 	chunk       []byte
+	history     *placement.History
 }
 
 // CodeFields implements codec.Value.
@@ -100,6 +103,11 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	case kindFloors:
 		codec.CodeInteger(c, &e.floors.Epoch)
 		codec.CodeInteger(c, &e.floors.Purged)
+	case kindHistory:
+		if c.IsDecoding() {
+			e.history = new(placement.History)
+		}
+		e.history.CodeFields(c)
 	case kindDropGroup, kindResetCatchUps, kindDropDatabase:
 	case kindChunk, kindLostChunk:
 		codec.CodeInteger(c, &e.databaseID)
@@ -149,6 +157,12 @@ type encoder struct {
 type appendFunc func([]byte) (wal.Location, wal.Sequence, error)
 
 func (s *Store) appendEntry(e entry, appendBytes appendFunc) (wal.Location, wal.Sequence, error) {
+	// A chunk counts only through a record.
+	if e.kind != kindHistory && e.kind != kindChunk {
+		if err := s.recordHistory(appendBytes); err != nil {
+			return wal.Location{}, 0, err
+		}
+	}
 	scratch := s.encoders.Get().(*encoder)
 	defer s.encoders.Put(scratch)
 	scratch.entry = e

@@ -18,6 +18,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		groups: make(map[placement.GroupIndex]*groupState),
 	}
+	s.history.beginWrite = options.BeginWrite
 	s.encoders.New = func() any { return &encoder{} }
 	logOptions := wal.Options{
 		SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError,

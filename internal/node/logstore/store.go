@@ -34,6 +34,8 @@ type Options struct {
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.
 	ErasureInterval time.Duration
+	// BeginWrite, if set, returns the history that must be durable no later than the next mutation, or nil. It must not block.
+	BeginWrite func() *placement.History
 }
 
 type groupState struct {
@@ -52,6 +54,7 @@ type Store struct {
 	logger              *slog.Logger
 	encoders            sync.Pool
 	corruptEntryCount   atomic.Uint64
+	history             historyState
 
 	// mutex is locked before that of a Database.
 	mutex            sync.RWMutex

@@ -14,6 +14,9 @@ import (
 // MaxTimelineCount bounds History.Timelines. A disk that has missed that many elections conflicts with the cluster.
 const MaxTimelineCount = 4096
 
+// announcedTimelineCount keeps an encoded announcement within the length of a file name.
+const announcedTimelineCount = 8
+
 // ErrHistoryConflict reports two positions of which the later one is not known to descend from the earlier one.
 var ErrHistoryConflict = errors.New("the histories conflict")
 
@@ -52,12 +55,15 @@ type History struct {
 	Tick uint64
 	// Timelines has the latest timelines, by ascending FirstTick. An empty list stands for timeline 0.
 	Timelines []Timeline
+	// Signature is the result of HistoryKey.ComputeSignature, or 0 on timeline 0.
+	Signature uint64
 }
 
 // CodeFields implements codec.Value.
 func (h *History) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &h.Tick)
 	codec.CodeValues(c, &h.Timelines)
+	codec.CodeFixed64(c, &h.Signature)
 }
 
 func (h *History) listTimelines() []Timeline {
@@ -108,7 +114,22 @@ func (h *History) GetSuffix(tick uint64) History {
 	for index > 0 && h.Timelines[index].FirstTick > tick {
 		index--
 	}
-	return History{h.Tick, h.Timelines[index:]}
+	return History{h.Tick, h.Timelines[index:], h.Signature}
+}
+
+// GetAnnouncement returns the suffix of h that connections carry and nodes store. A process that is further behind needs a map update.
+func (h *History) GetAnnouncement() History {
+	return History{h.Tick, h.Timelines[max(len(h.Timelines)-announcedTimelineCount, 0):], h.Signature}
+}
+
+// isOrdered reports whether the timelines ascend up to h.Tick.
+func (h *History) isOrdered() bool {
+	for index, timeline := range h.Timelines {
+		if timeline.FirstTick > h.Tick || index > 0 && timeline.FirstTick <= h.Timelines[index-1].FirstTick {
+			return false
+		}
+	}
+	return true
 }
 
 // MergeHistory returns h itself if it covers other, and otherwise its continuation up to other, which may be a suffix.
@@ -127,13 +148,30 @@ func (h *History) MergeHistory(other *History) (*History, error) {
 	} else if sharedCount < len(other.Timelines) {
 		timelines = appendTimelines(timelines, other.Timelines[sharedCount:]...)
 	}
-	return &History{other.Tick, timelines}, nil
+	return &History{other.Tick, timelines, other.Signature}, nil
 }
 
 // appendTimelines returns a new list of at most MaxTimelineCount elements.
 func appendTimelines(earlier []Timeline, later ...Timeline) []Timeline {
 	timelines := slices.Concat(earlier, later)
 	return timelines[max(len(timelines)-MaxTimelineCount, 0):]
+}
+
+// GetPosition returns that of m.History, or the zero position if m is nil.
+func (m *Map) GetPosition() HistoryPosition {
+	if m == nil {
+		return HistoryPosition{}
+	}
+	return m.History.GetPosition()
+}
+
+// StartHistory returns m, a result of CreateMap, as the first map of blank monitors. It omits timeline 0, so that it covers no used disk.
+func (m *Map) StartHistory(timelineID uint64) *Map {
+	first := *m
+	if m.HasTimelines() {
+		first.History = History{Tick: m.Version, Timelines: []Timeline{{ID: timelineID, FirstTick: m.Version}}}
+	}
+	return &first
 }
 
 // GetNextVersion returns the version of the map that follows m.

@@ -80,8 +80,6 @@ type Node struct {
 	// the kernel that runs its registered process. NewHostTable interprets both.
 	HostLabel string
 	MachineID uint64
-	// Starts has the latest registrations, and those that may prove a restore to an absent node.
-	Starts StartHistory
 	// Only release 0.2.1 sets these four. Until the first recovery, they tell which of the node's disks that release has given up.
 	AbandonedLossCount, UndoneLossCount   uint32
 	ReplacementBootID, MinDiskIncarnation uint64
@@ -106,13 +104,22 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		n.OldDisk.CodeFields(c)
 		codec.CodeInteger(c, &n.BootVersion)
 		n.Predecessor.CodeFields(c)
-		n.Starts.CodeFields(c)
+		skipStartHistory(c)
 		codec.CodeInteger(c, &n.AbandonedLossCount)
 		codec.CodeInteger(c, &n.ReplacementBootID)
 		codec.CodeInteger(c, &n.MinDiskIncarnation)
 		codec.CodeInteger(c, &n.UndoneLossCount)
 		codec.CodeString(c, &n.Zone)
 		codec.CodeInteger(c, &n.Weight)
+	})
+}
+
+// skipStartHistory codes an empty list in place of one that release 0.2.1 keeps. Each element has five integers.
+func skipStartHistory(c *codec.Codec) {
+	codec.CodeSlice(c, new([][5]uint64), func(c *codec.Codec, start *[5]uint64) {
+		for index := range start {
+			codec.CodeInteger(c, &start[index])
+		}
 	})
 }
 
@@ -128,7 +135,9 @@ type Map struct {
 	Groups []*Group
 	// History is that of the monitors at some time when they had this version, so its tick is at least Version.
 	History History
-	// RestoreCount is the number of restores of the whole cluster that this client has detected. It is never encoded.
+	// HistoryKey is set only in the monitors' maps.
+	HistoryKey HistoryKey
+	// RestoreCount is the number of times that this client has changed to a conflicting history. It is never encoded.
 	RestoreCount uint32
 }
 
@@ -160,11 +169,13 @@ type Update struct {
 	Settings Settings
 	// History has the timelines from tick Since on. It is zero in an update of release 0.2.1; see GetHistory.
 	History History
+	// HistoryKey is set only by Map.EncodeUpdate.
+	HistoryKey HistoryKey
 }
 
 // GetHistory returns u.History, or the position of an earlier release's update on timeline 0.
 func (u *Update) GetHistory() *History {
-	return &History{max(u.History.Tick, u.Version), u.History.Timelines}
+	return &History{max(u.History.Tick, u.Version), u.History.Timelines, u.History.Signature}
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -175,6 +186,7 @@ func (u *Update) CodeFields(c *codec.Codec) {
 		codec.CodeValues(c, &u.Groups)
 		u.Settings.CodeFields(c)
 		u.History.CodeFields(c)
+		u.HistoryKey.CodeFields(c)
 	})
 }
 
@@ -205,6 +217,9 @@ var ErrInvalidUpdate = errors.New("invalid cluster map update")
 // It wraps ErrHistoryConflict if the two are of different histories.
 func (m *Map) ApplyUpdate(update *Update) (_ *Map, err error) {
 	history := update.GetHistory()
+	if !history.isOrdered() {
+		return nil, fmt.Errorf("%w: its timelines do not ascend up to tick %d", ErrInvalidUpdate, history.Tick)
+	}
 	if m != nil && update.Layout == m.Layout {
 		if history, err = m.History.MergeHistory(history); err != nil {
 			return nil, err
@@ -224,7 +239,7 @@ func (m *Map) ApplyUpdate(update *Update) (_ *Map, err error) {
 	if m != nil && update.Layout != m.Layout {
 		return nil, fmt.Errorf("%w: it has the layout %+v of another cluster, expected %+v", ErrInvalidUpdate, update.Layout, m.Layout)
 	}
-	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings, History: *history}
+	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings, History: *history, HistoryKey: update.HistoryKey}
 	if m != nil {
 		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
 		next.RestoreCount = m.RestoreCount

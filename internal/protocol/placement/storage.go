@@ -12,6 +12,7 @@ const storageVersion = 2
 // EncodeUpdate returns the update that takes version since to m, in the format for disks.
 func (m *Map) EncodeUpdate(since uint64) []byte {
 	update := m.CreateUpdate(since)
+	update.HistoryKey = m.HistoryKey
 	return codec.EncodeFile(storageVersion, &update)
 }
 

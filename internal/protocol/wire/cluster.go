@@ -10,11 +10,15 @@ import (
 // GetMap asks a node or a monitor for the map rows that changed after version Since. The reply is a MapUpdate.
 type GetMap struct {
 	Since uint64
+	// IsStored asks a node for the map and the history on which its disk depends, in place of those that its process follows.
+	IsStored bool
 }
 
 // CodeFields implements codec.Value.
 func (g *GetMap) CodeFields(c *codec.Codec) {
-	codec.CodeInteger(c, &g.Since)
+	if codec.CodeInteger(c, &g.Since); c.HasVersion(version4) {
+		codec.CodeBool(c, &g.IsStored)
+	}
 }
 
 // GetType implements Message.
@@ -25,6 +29,8 @@ type MapUpdate struct {
 	Update placement.Update
 	// Disks is set in the answer to a heartbeat: the position of the sender, and then those that it is to witness.
 	Disks DiskRecords
+	// HistoryKey is set in the answer to a heartbeat.
+	HistoryKey placement.HistoryKey
 	// encoded is set by Preencode.
 	encoded []byte
 }
@@ -44,7 +50,9 @@ func (m *MapUpdate) CodeFields(c *codec.Codec) {
 	} else {
 		m.Update.CodeFields(c)
 	}
-	m.Disks.CodeFields(c)
+	if m.Disks.CodeFields(c); c.HasVersion(version4) {
+		m.HistoryKey.CodeFields(c)
+	}
 }
 
 // GetType implements Message.
@@ -177,8 +185,6 @@ type Heartbeat struct {
 	Disks DiskRecords
 	// HasOldDisk says that this process has found its disk behind a position that the node had reported.
 	HasOldDisk bool
-	// MinIncarnation bounds from below every incarnation that this process begins from now on. It is 0 for release 0.2.0.
-	MinIncarnation uint64
 	// Zone and Weight are those of the node's configuration. A Weight of 0 selects the size of the disk.
 	Zone   string
 	Weight uint32
@@ -193,10 +199,11 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &h.HasOldDisk)
 	codec.CodeString(c, &h.HostLabel)
 	codec.CodeFixed64(c, &h.MachineID)
-	codec.CodeInteger(c, &h.MinIncarnation)
 	if c.HasVersion(version4) {
 		codec.CodeString(c, &h.Zone)
 		codec.CodeInteger(c, &h.Weight)
+	} else {
+		codec.CodeInteger(c, new(uint64)) // Release 0.2.1 has an optional bound of the next incarnation here.
 	}
 }
 

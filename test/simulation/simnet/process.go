@@ -119,23 +119,25 @@ func (p *Process) transmitMessage(c *call, message *Message, encoding []byte, de
 }
 
 type call struct {
-	client        *Process
-	class         transport.TrafficClass
-	encoding      []byte
-	message       Message
-	completion    transport.Completion
-	timeout       *time.Timer
-	isCompleted   atomic.Bool
-	registration  placement.Registration
-	minMapVersion uint64
+	client       *Process
+	class        transport.TrafficClass
+	encoding     []byte
+	message      Message
+	completion   transport.Completion
+	timeout      *time.Timer
+	isCompleted  atomic.Bool
+	registration placement.Registration
+	// keeper is transport.Endpoint.History, and history is its announcement for this request.
+	keeper  transport.HistoryKeeper
+	history *placement.History
 }
 
 // Send implements transport.Network.
 func (p *Process) Send(endpoint transport.Endpoint, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
 	c := &call{client: p, class: class, completion: completion, encoding: encodeMessage(&wire.Request{Body: request}), registration: endpoint.Registration}
-	c.minMapVersion = endpoint.MinMapVersion
+	c.keeper, c.history = endpoint.History, announceHistory(endpoint.GetHistory())
 	c.message = Message{Client: p.host, Server: endpoint.Address, Request: decodeMessage[wire.Request](c.encoding).Body}
-	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.completeCall(nil, ErrTimeout) })
+	c.timeout = time.AfterFunc(transport.CallTimeout, func() { c.completeCall(nil, nil, ErrTimeout) })
 	p.transmitMessage(c, &c.message, c.encoding, c.deliverRequest)
 }
 
@@ -143,17 +145,18 @@ func (c *call) resetConnection() { c.failCall(ErrReset) }
 
 func (c *call) failCall(err error) {
 	c.timeout.Stop()
-	c.completeCall(nil, err)
+	c.completeCall(nil, nil, err)
 }
 
-func (c *call) completeCall(reply *wire.Reply, err error) {
+func (c *call) completeCall(reply *wire.Reply, history *placement.History, err error) {
 	if !c.client.WaitUntilResumed() {
 		reply, err = nil, ErrReset
 	}
 	if reply != nil && !c.client.network.ignoresRegistrations.Load() {
 		c.enforceRegistration(reply)
-		if err = transport.CheckMapVersion(c.minMapVersion, reply); err != nil {
-			c.client.network.hasRefusedReply.Store(true)
+	}
+	if reply != nil && !c.isCompleted.Load() {
+		if err = transport.AdoptReplyHistory(c.keeper, history, reply); err != nil {
 			reply = nil
 		}
 	}
@@ -193,7 +196,7 @@ func (c *call) deliverRequest() {
 	request := decodeMessage[wire.Request](encoding).Body
 	r := &responder{call: c, server: server, message: c.message}
 	r.message.HandledAt = time.Now()
-	server.handler.HandleRequest(&c.client.peer, request, r)
+	transport.DispatchRequest(server.handler, &c.client.peer, c.history, request, r)
 	if wire.IsTransient(request.GetType()) {
 		clear(encoding)
 		wire.ReleaseRequest(request)
@@ -212,6 +215,8 @@ type responder struct {
 	message    Message
 	isAnswered atomic.Bool
 	queued     atomic.Pointer[[]byte]
+	// history is the server's announcement. It is set before queued.
+	history *placement.History
 }
 
 func (r *responder) QueueReply(reply *wire.Reply) {
@@ -219,6 +224,7 @@ func (r *responder) QueueReply(reply *wire.Reply) {
 		panic(fmt.Sprintf("%s answered %T twice", r.message.Server, r.message.Request))
 	}
 	r.server.serveMessage(&Message{Request: r.message.Request, Reply: reply})
+	r.history = announceHistory(transport.GetHandlerHistory(r.server.handler))
 	r.queued.Store(new(encodeMessage(reply)))
 }
 
@@ -237,8 +243,16 @@ func (r *responder) FlushReplies() {
 	r.message.Reply = decodeMessage[wire.Reply](*encoding)
 	r.server.transmitMessage(r.call, &r.message, *encoding, func() {
 		r.call.timeout.Stop()
-		r.call.completeCall(decodeMessage[wire.Reply](*encoding), nil)
+		r.call.completeCall(decodeMessage[wire.Reply](*encoding), r.history, nil)
 	})
+}
+
+// announceHistory returns what the other end of a connection receives for history, which may be nil.
+func announceHistory(history *placement.History) *placement.History {
+	if history == nil {
+		return nil
+	}
+	return new(history.GetAnnouncement())
 }
 
 func encodeMessage(message codec.Value) []byte {

@@ -1,3 +1,0 @@
-package monitor
-
-const RestoreVersionGap = restoreVersionGap

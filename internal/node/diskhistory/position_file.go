@@ -1,0 +1,166 @@
+package diskhistory
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// The position file is empty, so a rename replaces it atomically, also on a full disk, and no damage to a file's content changes it.
+// Its name is positionPrefix and then a storedPosition in the layout of codec.EncodeFile, in base64 for URLs.
+const (
+	positionPrefix        = "position-"
+	positionFormatVersion = 1
+)
+
+type storedPosition struct {
+	history    *placement.History
+	recoveryID uint64
+}
+
+// CodeFields implements codec.Value.
+func (p *storedPosition) CodeFields(c *codec.Codec) {
+	p.history.CodeFields(c)
+	codec.CodeFixed64(c, &p.recoveryID)
+}
+
+func (p storedPosition) getFileName() string {
+	p.history = new(p.history.GetAnnouncement())
+	return positionPrefix + base64.RawURLEncoding.EncodeToString(codec.EncodeFile(positionFormatVersion, &p))
+}
+
+func parseFileName(name string) (*storedPosition, error) {
+	position := &storedPosition{history: new(placement.History)}
+	content, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(name, positionPrefix))
+	if err == nil {
+		err = codec.DecodeFile(content, positionFormatVersion, position)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode the name of the file %q in the data directory: %w", name, err)
+	}
+	return position, nil
+}
+
+// OpenTracker returns a tracker in the state Unverified. It must precede the creation of any store in fileSystem.
+func OpenTracker(fileSystem disk.FileSystem) (*Tracker, error) {
+	t := &Tracker{fileSystem: fileSystem, written: make(chan struct{}), storeRequest: make(chan struct{}, 1), storeLock: make(chan struct{}, 1)}
+	names, err := fileSystem.ListDirectory(".")
+	if err != nil {
+		return nil, err
+	}
+	stored := &storedPosition{history: new(placement.History)}
+	for _, name := range names {
+		if !strings.HasPrefix(name, positionPrefix) {
+			continue
+		}
+		// A copy of a snapshot over a later directory leaves two files, and perhaps later data.
+		if position, err := parseFileName(name); err != nil {
+			return nil, err
+		} else if position.history.Tick >= stored.history.Tick {
+			stored, t.fileName = position, name
+		}
+	}
+	if t.stored.Store(stored); t.fileName == "" && slices.ContainsFunc(names, IsNodeData) {
+		stored.history.Tick = placement.InitialVersion // An earlier release has written the directory, on timeline 0.
+	} else if t.fileName == "" {
+		err = t.renameFile(stored)
+	}
+	t.initial = *stored.history
+	return t, err
+}
+
+// AddStoredHistory takes a history that another file of the disk has. It must precede all other calls.
+func (t *Tracker) AddStoredHistory(history *placement.History) {
+	earlier, later := &t.initial, history
+	if earlier.Tick >= later.Tick {
+		earlier, later = later, earlier
+	}
+	if merged, err := earlier.MergeHistory(later); err == nil {
+		later = merged
+	}
+	t.initial = *later
+}
+
+func (t *Tracker) renameFile(position *storedPosition) (err error) {
+	name := position.getFileName()
+	if t.fileName != "" {
+		err = t.fileSystem.RenameFile(t.fileName, name)
+	} else {
+		var file disk.File
+		if file, err = t.fileSystem.OpenFile(name, disk.OpenCreate); err == nil {
+			err = file.Close()
+		}
+	}
+	if err == nil {
+		t.fileName, err = name, t.fileSystem.SyncDirectory(".")
+	}
+	if err != nil {
+		return fmt.Errorf("store the history position %v: %w", position.history.GetPosition(), err)
+	}
+	t.stored.Store(position)
+	return nil
+}
+
+// StorePosition is BeginWrite for a write outside the commit log. It returns when the position is durable.
+func (t *Tracker) StorePosition() error {
+	if history := t.BeginWrite(); history == nil || history == t.stored.Load().history {
+		return nil
+	}
+	return t.storeCurrent(0)
+}
+
+// StoreRecoveryID durably records that the disk has taken part in the recovery attempt id.
+func (t *Tracker) StoreRecoveryID(id uint64) error {
+	if t.BeginWrite() == nil {
+		return errors.New("a process that is not registered cannot take part in a recovery")
+	}
+	return t.storeCurrent(id)
+}
+
+// storeCurrent keeps the stored recovery ID if recoveryID is 0.
+func (t *Tracker) storeCurrent(recoveryID uint64) error {
+	t.storeLock <- struct{}{}
+	defer func() { <-t.storeLock }()
+	next := storedPosition{t.current.Load(), cmp.Or(recoveryID, t.GetRecoveryID())}
+	if next == *t.stored.Load() {
+		return nil
+	}
+	return t.renameFile(&next)
+}
+
+// AwaitFirstWrite blocks until the state is Written. It returns false if ctx ends first.
+func (t *Tracker) AwaitFirstWrite(ctx context.Context) bool {
+	select {
+	case <-t.written:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// RunStores stores each position from the first write on, until ctx ends. The tick that follows
+// the report of a write is what shows, after a restore of the monitors, that they have lost the write.
+func (t *Tracker) RunStores(ctx context.Context, logger *slog.Logger) {
+	for t.AwaitFirstWrite(ctx) {
+		if err := t.StorePosition(); err != nil {
+			logger.Warn("cannot store the history position", "error", err)
+		}
+		select {
+		case <-t.storeRequest:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// IsNodeData reports whether name is that of a store or a file that a node creates.
+func IsNodeData(name string) bool {
+	return slices.Contains([]string{"locks", "shards", "hints", "map", "witness", "watermark"}, name)
+}

@@ -1,0 +1,65 @@
+package logstore
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+// historyState is the last entry of kindHistory. Such an entry precedes the first mutation
+// under a new history position, so it shares that mutation's flush, and an idle log gets none.
+type historyState struct {
+	// beginWrite is Options.BeginWrite.
+	beginWrite func() *placement.History
+	// stored is set after its entry has been appended.
+	stored atomic.Pointer[placement.History]
+
+	// mutex is locked after all others.
+	mutex    sync.Mutex
+	location wal.Location
+}
+
+// GetHistory returns the history under which the last mutation was made, or nil.
+func (s *Store) GetHistory() *placement.History { return s.history.stored.Load() }
+
+// recordHistory precedes each entry of the commit log.
+func (s *Store) recordHistory(appendBytes appendFunc) error {
+	h := &s.history
+	if h.beginWrite == nil {
+		return nil
+	}
+	// On timeline 0, release 0.2.1 must still be able to read the log.
+	if history := h.beginWrite(); history == nil || history == h.stored.Load() || len(history.Timelines) == 0 {
+		return nil
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if history := h.beginWrite(); history != h.stored.Load() {
+		return s.writeHistoryLocked(history, appendBytes)
+	}
+	return nil
+}
+
+func (s *Store) writeHistoryLocked(history *placement.History, appendBytes appendFunc) error {
+	location, _, err := s.appendEntry(entry{kind: kindHistory, history: new(history.GetAnnouncement())}, appendBytes)
+	if err == nil {
+		s.history.setEntry(history, location, s.commitLog.Free)
+	}
+	return err
+}
+
+func (h *historyState) setEntry(history *placement.History, location wal.Location, free freeFunc) {
+	replaceLocation(&h.location, location, free)
+	h.stored.Store(history)
+}
+
+func (s *Store) compactHistory(segment uint64) error {
+	s.history.mutex.Lock()
+	defer s.history.mutex.Unlock()
+	if !isInSegments(s.history.location, segment) {
+		return nil
+	}
+	return s.writeHistoryLocked(s.GetHistory(), s.commitLog.AppendCopy)
+}
