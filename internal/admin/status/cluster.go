@@ -124,7 +124,6 @@ type Monitor struct {
 	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
 	// ConflictingNodes lists the running nodes whose disks are of another history than the leader.
 	ConflictingNodes []placement.NodeID `json:"conflicting_nodes,omitempty"`
-	// Version is the release of a reachable monitor.
 	// Zone and Version, which is its release, are known for a reachable monitor.
 	Zone    string `json:"zone,omitempty"`
 	Version string `json:"version,omitempty"`

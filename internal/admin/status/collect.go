@@ -44,6 +44,11 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 		return nil, err
 	}
 	m = collector.advanceMap(ctx, m)
+	for index, monitor := range monitors {
+		if monitor.IsLeader && monitor.MapVersion < m.Version {
+			monitors[index] = collector.queryLaggingLeader(ctx, monitorEndpoints[index])
+		}
+	}
 	cluster := Evaluate(m, collector.reports, collector.audit)
 	cluster.Monitors = monitors
 	if cluster.Health != Unavailable && len(monitors) > 0 && !cluster.AreMonitorsHealthy() {
@@ -142,6 +147,19 @@ func (c *collector) recordMapVersion(endpoint transport.Endpoint, version uint64
 	if version > c.newestVersion {
 		c.newestVersion, c.newestEndpoint = version, endpoint
 	}
+}
+
+// queryLaggingLeader asks a leader again, since it may have answered before it published the nodes' map. One that is still
+// behind a node's report has lost data. It learns that only from that node's next heartbeat, and must not count as healthy until then.
+func (c *collector) queryLaggingLeader(ctx context.Context, endpoint transport.Endpoint) Monitor {
+	monitor := c.queryMonitor(ctx, endpoint)
+	for node, report := range c.reports {
+		if monitor.IsLeader && report.MapVersion > monitor.MapVersion && !slices.Contains(monitor.ConflictingNodes, node) {
+			monitor.IsMapObsolete, monitor.ConflictingNodes = true, append(monitor.ConflictingNodes, node)
+		}
+	}
+	slices.Sort(monitor.ConflictingNodes)
+	return monitor
 }
 
 func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoint) Monitor {
