@@ -207,16 +207,18 @@ func TestNewLeaderGivesAGracePeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startMonitor(t, 5, 8)
 		f.runFor(time.Second)
-		version := f.getMap().Version
+		previous := f.getMap()
 		f.store.term.Store(0)
 		time.Sleep(time.Hour)
 		f.expectStatus(getNodePeer(1), f.createHeartbeat(1), wire.StatusNotLeader)
 		f.store.term.Store(2)
 		time.Sleep(servertiming.DefaultDownTimeout - time.Second)
 		f.runFor(time.Minute)
-		if actual := f.getMap().Version; actual != version {
-			t.Fatalf("the new leader raised the version from %d to %d", version, actual)
-		}
+		actual := f.getMap()
+		require.Equal(t, previous.GetNextVersion(), actual.Version, "the new leader's only version appends its timeline")
+		require.Len(t, actual.History.Timelines, len(previous.History.Timelines)+1)
+		require.Equal(t, previous.Nodes, actual.Nodes)
+		require.Equal(t, previous.Groups, actual.Groups)
 	})
 }
 

@@ -36,11 +36,12 @@ func (n *Node) listMemberships(clusterMap *placement.Map) []placement.GroupIndex
 
 // handleMonitorUpdate takes the answer to a heartbeat.
 func (n *Node) handleMonitorUpdate(reply *wire.MapUpdate) (err error) {
-	if n.clusterMap.Load() == nil {
+	switch {
+	case n.clusterMap.Load() == nil:
 		err = n.installFirstMap(reply)
-	} else if reply.Update.Layout == (placement.Layout{}) {
+	case reply.Update.Layout == placement.Layout{}:
 		reply.Update = placement.Update{} // The leader is too busy to send one.
-	} else {
+	default:
 		err = n.history.FollowMonitors(reply.Update.GetHistory())
 	}
 	if err != nil {

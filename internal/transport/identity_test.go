@@ -122,6 +122,7 @@ func TestNewConnectionsUseRenewedCertificate(t *testing.T) {
 	requirePeer := func(expected transport.Peer) {
 		t.Helper()
 		require.NoError(t, f.callServer(f.createClientWithTLS(tlsConfig), endpoint))
+		expected.ProtocolVersion = wire.MaxProtocolVersion
 		if actual := <-peers; actual != expected {
 			t.Fatalf("peer %+v, expected %+v", actual, expected)
 		}
