@@ -57,9 +57,10 @@ func TestInvalidOpenReportsItsCause(t *testing.T) {
 	})
 }
 
+const frameRequestID = 1
+
 func encodeFrame(declaredSize int, payload []byte) []byte {
-	const requestID = 1
-	return append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(declaredSize)), requestID), payload...)
+	return append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, uint32(declaredSize)), frameRequestID), payload...)
 }
 
 // exchangeFrame sends a frame to a node on a new connection, and returns the reply.
@@ -80,17 +81,23 @@ func exchangeFrame(t *testing.T, cluster *harness.Cluster, node *harness.Server,
 	if _, err := connection.Write(append([]byte{byte(transport.ClassCommit)}, frame...)); err != nil {
 		return reply, err
 	}
+	if err := binary.Read(connection, binary.LittleEndian, new(transport.TrafficClass)); err != nil {
+		return reply, err
+	}
 	var header struct {
-		TrafficClass transport.TrafficClass
-		PayloadSize  uint32
-		RequestID    uint64
+		PayloadSize uint32
+		RequestID   uint64
 	}
-	if err := binary.Read(connection, binary.LittleEndian, &header); err != nil {
-		return reply, err
-	}
-	payload := make([]byte, header.PayloadSize)
-	if _, err := io.ReadFull(connection, payload); err != nil {
-		return reply, err
+	var payload []byte
+	// The node announces its history before its first reply.
+	for header.RequestID != frameRequestID {
+		if err := binary.Read(connection, binary.LittleEndian, &header); err != nil {
+			return reply, err
+		}
+		payload = make([]byte, header.PayloadSize)
+		if _, err := io.ReadFull(connection, payload); err != nil {
+			return reply, err
+		}
 	}
 	return reply, codec.DecodeValue(payload, &reply)
 }
