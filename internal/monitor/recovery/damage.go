@@ -103,10 +103,14 @@ func (e *evidence) computeRequiredLSN(home *placement.Group, disks surveys) uint
 
 // computeMinEpoch returns the epoch that the next owner must exceed, or 0 if the home group already has it.
 // Shards and moved logs would refuse a lower one. A new database starts at the LSN that equals its epoch, and must outrank every old shard.
-func (e *evidence) computeMinEpoch() uint64 {
+func (e *evidence) computeMinEpoch(requiredLSN uint64) uint64 {
 	epoch := e.epoch
 	if !e.home.Last.Exists {
 		epoch = max(epoch, e.dataLSN, e.emptyShardLSN)
+	}
+	if requiredLSN == 0 && e.dataLSN > 0 {
+		// The members must still deny the remains of a purged database in the next recovery; see wire.LockState.DeniesRank.
+		epoch = max(epoch, e.dataLSN+1)
 	}
 	if epoch <= e.home.Lock.Epoch {
 		return 0
@@ -153,7 +157,7 @@ func computeRequirements(clusterMap *placement.Map, p *plan, disks surveys) (req
 		e, home := evidenceByName[name], clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 		requirement := wire.Requirement{Name: name, LSN: e.computeRequiredLSN(home, disks)}
 		if p.isAffected(home.Index) || home.HasLegacyLoss() {
-			requirement.Epoch = e.computeMinEpoch()
+			requirement.Epoch = e.computeMinEpoch(requirement.LSN)
 		}
 		if requirement.LSN > 0 || requirement.Epoch > 0 {
 			requirements = append(requirements, requirement)

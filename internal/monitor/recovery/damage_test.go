@@ -24,6 +24,17 @@ func createShard(version, blockCount uint64) []wire.ShardState {
 	return []wire.ShardState{{Name: testName, Epoch: 3, AppliedLSN: version, MaxWrittenLSN: version, BlockCount: blockCount}}
 }
 
+func createSingleGroup(members []wire.GroupSurvey) (*placement.Map, surveys) {
+	group, disks := &placement.Group{}, surveys{}
+	for index := range placement.MaxMemberCount {
+		node := placement.NodeID(index + 1)
+		if group.Members = append(group.Members, placement.Member{Node: node}); index < len(members) {
+			disks[node] = &wire.DiskSurvey{Groups: members[index : index+1]}
+		}
+	}
+	return &placement.Map{Layout: placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 1}, Groups: []*placement.Group{group}}, disks
+}
+
 func TestRequirementsAndDamage(t *testing.T) {
 	purged, tombstone := wire.GroupSurvey{Floors: wire.Floors{Epoch: 50, Purged: 50}}, wire.GroupSurvey{Logs: createLog(false, 40, 0, 40)}
 	log := wire.GroupSurvey{Logs: createLog(true, 10, 11, 12)}
@@ -42,7 +53,7 @@ func TestRequirementsAndDamage(t *testing.T) {
 		"gap":                           {members: []wire.GroupSurvey{log, {Logs: createLog(true, 10, 14, 14)}}, expectedLSN: 13, isDamaged: true},
 		"lost creation and deletion":    {members: []wire.GroupSurvey{{Shards: createShard(30, 0)}}, expectedEpoch: 30},
 		"interrupted skip":              {members: []wire.GroupSurvey{{Logs: createLog(false, 0, 1, 1)}, tombstone}},
-		"remains during a purge":        {members: []wire.GroupSurvey{purged, purged, tombstone, {Shards: createShard(30, 1)}}, expectedEpoch: 30},
+		"remains during a purge":        {members: []wire.GroupSurvey{purged, purged, tombstone, {Shards: createShard(30, 1)}}, expectedEpoch: 31},
 		"too few denials": {
 			members: []wire.GroupSurvey{purged, purged, {Shards: createShard(30, 1)}}, expectedLSN: 30, expectedEpoch: 30, isDamaged: true,
 		},
@@ -51,14 +62,8 @@ func TestRequirementsAndDamage(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			group, disks := &placement.Group{LossCount: test.legacyLossCount}, surveys{}
-			for index := range placement.MaxMemberCount {
-				node := placement.NodeID(index + 1)
-				if group.Members = append(group.Members, placement.Member{Node: node}); index < len(test.members) {
-					disks[node] = &wire.DiskSurvey{Groups: test.members[index : index+1]}
-				}
-			}
-			clusterMap := &placement.Map{Layout: placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 1}, Groups: []*placement.Group{group}}
+			clusterMap, disks := createSingleGroup(test.members)
+			clusterMap.Groups[0].LossCount = test.legacyLossCount
 			var expected []wire.Requirement
 			if test.expectedLSN+test.expectedEpoch > 0 {
 				expected = []wire.Requirement{{Name: testName, LSN: test.expectedLSN, Epoch: test.expectedEpoch}}
@@ -67,4 +72,19 @@ func TestRequirementsAndDamage(t *testing.T) {
 			require.Equal(t, test.isDamaged, len(listDamagedNames(clusterMap, disks, disks)) > 0)
 		})
 	}
+}
+
+func TestPurgedNameIsNotDamagedBySecondRecovery(t *testing.T) {
+	purged := wire.GroupSurvey{Floors: wire.Floors{Epoch: 50, Purged: 50}}
+	members := []wire.GroupSurvey{purged, purged, purged, {Shards: createShard(30, 1)}}
+	clusterMap, disks := createSingleGroup(members)
+	scope := &plan{affectedGroups: []placement.GroupIndex{0}}
+	first := computeRequirements(clusterMap, scope, disks)
+	require.Len(t, first, 1)
+	require.Zero(t, first[0].LSN)
+	for _, disk := range disks {
+		disk.Groups[0].Logs = []wire.LogSurvey{{State: wire.LockState{Name: testName, Lock: wire.Lock{Epoch: first[0].Epoch}}}}
+	}
+	require.Empty(t, computeRequirements(clusterMap, scope, disks))
+	require.Empty(t, listDamagedNames(clusterMap, disks, disks))
 }
