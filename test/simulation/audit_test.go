@@ -84,8 +84,10 @@ func (c *cluster) evaluateStatus() *status.Cluster {
 }
 
 // checkHealth succeeds if every member votes and no data is moving.
-func (c *cluster) checkHealth() error {
-	if evaluated := c.evaluateStatus(); evaluated.Health != status.Healthy {
+func (c *cluster) checkHealth() error { return checkStatusHealth(c.evaluateStatus()) }
+
+func checkStatusHealth(evaluated *status.Cluster) error {
+	if evaluated.Health != status.Healthy {
 		var progress []string
 		for _, row := range evaluated.Nodes {
 			progress = append(progress, fmt.Sprintf("node %d is %s", row.ID, row.State))

@@ -4,6 +4,7 @@
 //	go test ./test/simulation                                          # everything that CI runs
 //	go test ./test/simulation -run TestSeeds -seeds 100000 -timeout 0  # a long run; also -first-seed, -workers
 //	go test ./test/simulation -run TestSeeds -seed 42 -v               # replay one seed with its log; also -messages
+//	go test ./test/simulation -run 'TestIncidents$' -incidents 50000 -timeout 0  # a long run with restores and recoveries
 //
 // TestSeeds injects random faults while clients contend for databases, then
 // requires progress and three copies of everything. The TestRule, TestPromise and

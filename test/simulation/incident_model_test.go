@@ -29,7 +29,9 @@ type lossModel struct {
 	copies   map[recordKey][]recordCopy
 	// replacementTimes holds the times at which each node has lost its disk.
 	replacementTimes map[placement.NodeID][]time.Time
-	losses           []*permittedLoss
+	// givenUpTimes holds the time at which a recovery has given up each node's current disk.
+	givenUpTimes map[placement.NodeID]time.Time
+	losses       []*permittedLoss
 }
 
 // commitAttempt is a commit or a delete.
@@ -65,6 +67,7 @@ type permittedLoss struct {
 func newLossModel(c *cluster) *lossModel {
 	return &lossModel{
 		cluster: c, attempts: map[string][]*commitAttempt{}, copies: map[recordKey][]recordCopy{}, replacementTimes: map[placement.NodeID][]time.Time{},
+		givenUpTimes: map[placement.NodeID]time.Time{},
 	}
 }
 
@@ -114,14 +117,28 @@ func (m *lossModel) acknowledgeAttempt(s *session, state history.State) {
 		if attempt.session == s && attempt.state == state {
 			attempt.end = time.Now()
 			attempt.copies = slices.DeleteFunc(slices.Clone(m.copies[key]), func(stored recordCopy) bool { return stored.time.Before(attempt.start) })
+			isKept := func(stored recordCopy) bool {
+				givenUpTime, isGivenUp := m.givenUpTimes[stored.node]
+				return !isGivenUp || !givenUpTime.Before(attempt.start)
+			}
+			if len(attempt.copies) >= placement.ReplicaCount && !slices.ContainsFunc(attempt.copies, isKept) {
+				m.cluster.reportFailure("%s has committed state %d of %s only on disks that were given up (I2)", key.client, state, key.name)
+			}
 			return
 		}
 	}
 }
 
+func (m *lossModel) giveUpDisk(node placement.NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.givenUpTimes[node] = time.Now()
+}
+
 func (m *lossModel) addReplacement(node placement.NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	delete(m.givenUpTimes, node)
 	m.replacementTimes[node] = append(m.replacementTimes[node], time.Now())
 }
 
@@ -187,7 +204,11 @@ func (m *lossModel) coversAttemptLocked(loss permittedLoss, attempt *commitAttem
 	if loss.database != "" {
 		return loss.database == attempt.session.model.name
 	}
-	return !slices.ContainsFunc(attempt.copies, func(stored recordCopy) bool {
+	// A purge leaves no trace of the database, or of its delete.
+	isDeleted := slices.ContainsFunc(m.attempts[attempt.session.model.name], func(other *commitAttempt) bool {
+		return other.state == history.Absent && !other.start.Before(attempt.start) && other.start.Before(loss.end)
+	})
+	return isDeleted || !slices.ContainsFunc(attempt.copies, func(stored recordCopy) bool {
 		isReplacedBetween := func(first, last time.Time) bool {
 			return slices.ContainsFunc(m.replacementTimes[stored.node], func(instant time.Time) bool { return !instant.Before(first) && !instant.After(last) })
 		}

@@ -26,6 +26,7 @@ type monitorSet struct {
 	cluster    *cluster
 	initialMap *placement.Map
 	store      monitortest.MemoryStore
+	emptyStore func()
 	endpoints  []transport.Endpoint
 	// terms holds the leader term that each monitor believes it has, or 0.
 	terms    [monitorCount]atomic.Uint64
@@ -45,6 +46,7 @@ type monitorSet struct {
 
 func startMonitors(c *cluster, initialMap *placement.Map, random generator) *monitorSet {
 	set := &monitorSet{cluster: c, initialMap: initialMap, random: random}
+	set.emptyStore = set.store.TakeSnapshot()
 	for index := range monitorCount {
 		set.endpoints = append(set.endpoints, transport.Endpoint{Address: fmt.Sprintf("monitor-%d", index), ServerName: transport.AnyMonitorName})
 	}

@@ -30,13 +30,15 @@ import (
 )
 
 var (
-	seedFlag        = flag.Uint64("seed", 0, "replay this seed and print its log")
-	firstSeedFlag   = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCountFlag   = flag.Uint64("seeds", uint64(max(400, 40*runtime.GOMAXPROCS(0))), "the number of seeds of TestSeeds")
-	workerCountFlag = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of processes of TestSeeds")
-	isWorkerFlag    = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it for its workers")
-	outputPathFlag  = flag.String("output-worker", "", "make TestSeeds only build its worker program, to this absolute path")
-	workerPathFlag  = flag.String("worker-path", "", "make TestSeeds run this program from -output-worker, on a machine without Go")
+	seedFlag          = flag.Uint64("seed", 0, "replay this seed and print its log")
+	firstSeedFlag     = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCountFlag     = flag.Uint64("seeds", uint64(max(400, 40*runtime.GOMAXPROCS(0))), "the number of seeds of TestSeeds")
+	incidentCountFlag = flag.Uint64("incidents", 200, "the number of seeds of TestIncidents")
+	maxFailuresFlag   = flag.Uint64("max-failures", 30, "the number of failed seeds that ends a run")
+	workerCountFlag   = flag.Int("workers", runtime.GOMAXPROCS(0), "the number of processes of TestSeeds")
+	isWorkerFlag      = flag.Bool("worker", false, "run the seeds in this process; TestSeeds sets it for its workers")
+	outputPathFlag    = flag.String("output-worker", "", "make TestSeeds only build its worker program, to this absolute path")
+	workerPathFlag    = flag.String("worker-path", "", "make TestSeeds run this program from -output-worker, on a machine without Go")
 )
 
 const (
@@ -47,7 +49,6 @@ const (
 	workerTimeout = 10 * time.Minute
 	// workerMemoryLimit ends a worker that allocates in a loop without advancing the simulated time, which also stops its garbage collection.
 	workerMemoryLimit = 4 << 30
-	maxFailureCount   = 30
 	// minMeanCommitCount is the traffic that TestSeeds requires before recovery, per seed.
 	minMeanCommitCount = 50
 )
@@ -134,6 +135,20 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// TestIncidents runs the seeds from incidentSeedOffset on. TestSeeds replays them.
+func TestIncidents(t *testing.T) {
+	worker := workerProgram{path: *workerPathFlag}
+	if worker.path == "" {
+		worker = buildWorker(t, false)
+	}
+	total := runBatches(t, worker, splitSeeds(incidentSeedOffset+*firstSeedFlag, *incidentCountFlag))
+	for _, name := range []string{excludedDisksName, recoveriesName, mapRestoresName} {
+		if total.counts[name] < total.passedCount/10 {
+			t.Errorf("%d seeds had %d %s, expected at least 1 for 10 seeds", total.passedCount, total.counts[name], name)
+		}
+	}
+}
+
 // TestDataRaces runs few seeds, since the race detector makes each ten times slower.
 func TestDataRaces(t *testing.T) {
 	if !harness.IsRaceEnabled() {
@@ -162,25 +177,25 @@ func (s *summary) addResults(results []seedResult, err error) bool {
 	if err != nil {
 		s.failureCount++
 	}
-	return s.failureCount < maxFailureCount
+	return s.failureCount < *maxFailuresFlag
 }
 
 type seedBatch struct{ start, end uint64 }
 
-func splitSeeds(first, count, batchSize uint64) (batches []seedBatch) {
+func splitSeeds(first, count uint64) (batches []seedBatch) {
+	batchSize := min(maxBatchSize, 1+count/uint64(4**workerCountFlag))
 	for start := first; start < first+count; start += batchSize {
 		batches = append(batches, seedBatch{start, min(start+batchSize, first+count)})
 	}
 	return batches
 }
 
-func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
+// runBatches logs the counts of the seeds that pass.
+func runBatches(t *testing.T, worker workerProgram, seedBatches []seedBatch) *summary {
 	start, total := time.Now(), &summary{counts: map[string]uint64{}}
-	batchSize := min(maxBatchSize, 1+count/uint64(4**workerCountFlag))
 	var batches errgroup.Group
 	batches.SetLimit(*workerCountFlag)
-	zoneBatches := splitSeeds(zoneSeedOffset+first, count/seedsPerZoneSeed, batchSize)
-	for _, batch := range slices.Concat(splitSeeds(first, count, batchSize), zoneBatches, splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed, batchSize)) {
+	for _, batch := range seedBatches {
 		if !total.addResults(nil, nil) {
 			break
 		}
@@ -206,6 +221,11 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 	}
 	t.Logf("%d seeds passed and %d failed, %.1f seeds/s with %d workers%s",
 		total.passedCount, total.failureCount, float64(total.passedCount)/time.Since(start).Seconds(), *workerCountFlag, &report)
+	return total
+}
+
+func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
+	total := runBatches(t, worker, slices.Concat(splitSeeds(first, count), splitSeeds(zoneSeedOffset+first, count/seedsPerZoneSeed), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed)))
 	if commitCount := total.counts["commits before recovery"]; commitCount < minMeanCommitCount*total.passedCount {
 		t.Errorf("%d seeds made %d commits before recovery, expected at least %d each", total.passedCount, commitCount, minMeanCommitCount)
 	}

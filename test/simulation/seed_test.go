@@ -58,9 +58,22 @@ func drawRunFileSettings(random generator) settings {
 	return drawn
 }
 
-// runSeed checks safety under random faults, and then progress and redundancy without them.
 func runSeed(t *testing.T, seed uint64) seedResult {
-	var finished *cluster
+	run := runOrdinarySeed
+	if seed >= incidentSeedOffset {
+		run = runIncidentSeed
+	}
+	finished := run(t, seed)
+	if t.Failed() {
+		t.FailNow()
+	}
+	callCount, hash := finished.network.GetTrace()
+	finished.counts["calls"] = uint64(callCount)
+	return seedResult{Seed: seed, TraceHash: hash, Counts: finished.counts}
+}
+
+// runOrdinarySeed checks safety under random faults, and then progress and redundancy without them.
+func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 	createSettings := drawSettings
 	if seed%4 == 3 {
 		createSettings = drawRunFileSettings
@@ -88,30 +101,40 @@ func runSeed(t *testing.T, seed uint64) seedResult {
 		time.AfterFunc(faultPhaseTime, stopFaults)
 		c.processes.Go(func() { c.auditQuorums(ctx) })
 		c.processes.Go(func() { c.auditStatus(ctx) })
+		c.processes.Go(func() { c.auditHistories(ctx) })
 		injectFaults(ctx, w, random.forkGenerator())
 		c.logger.Info("FAULTS HAVE STOPPED")
 		c.addCount("commits before recovery", c.commitCount.Load())
-
-		c.requireSuccess("drain the network", clock.Sleep(c.ctx, maxMessageAge))
-		c.requireSuccess("recover", c.waitUntil(c.checkRedundancy))
-		for _, model := range c.databases {
-			c.requireSuccess("replicate the log of "+model.name, c.waitUntil(func() error { return c.checkLogCopies(model) }))
-		}
-		c.logger.Info("CLUSTER HAS RECOVERED")
-		close(w.isRecovered)
-		c.requireSuccess("finish the sessions", w.waitForWorkers())
-		for _, model := range c.databases {
-			c.requireProgress(model, w.listClients())
-		}
-		w.listClients()[0].requireDerivedContent(w.derived)
+		w.requireRecovery()
 		finished = c
 	})
-	if t.Failed() {
-		t.FailNow()
+	return finished
+}
+
+// auditHistories fails the run if ordinary faults make the monitors refuse a node. runNode fails it if a node refuses its disk.
+func (c *cluster) auditHistories(ctx context.Context) {
+	for clock.Sleep(ctx, time.Second) == nil {
+		if nodes := c.listConflictingNodes(); len(nodes) > 0 {
+			c.reportFailure("the monitors refuse the nodes %v without a restore (I4)", nodes)
+		}
 	}
-	callCount, hash := finished.network.GetTrace()
-	finished.counts["calls"] = uint64(callCount)
-	return seedResult{Seed: seed, TraceHash: hash, Counts: finished.counts}
+}
+
+// requireRecovery follows the end of w.ctx and of the faults.
+func (w *workload) requireRecovery() {
+	c := w.cluster
+	c.requireSuccess("drain the network", clock.Sleep(c.ctx, maxMessageAge))
+	c.requireSuccess("recover", c.waitUntil(c.checkRedundancy))
+	for _, model := range c.databases {
+		c.requireSuccess("replicate the log of "+model.name, c.waitUntil(func() error { return c.checkLogCopies(model) }))
+	}
+	c.logger.Info("CLUSTER HAS RECOVERED")
+	close(w.isRecovered)
+	c.requireSuccess("finish the sessions", w.waitForWorkers())
+	for _, model := range c.databases {
+		c.requireProgress(model, w.listClients())
+	}
+	w.listClients()[0].requireDerivedContent(w.derived)
 }
 
 func (w *workload) waitForWorkers() error {

@@ -165,7 +165,7 @@ func (w *worker) runSession(s *session) {
 			w.requireProgress(s)
 			return
 		}
-		if s.tryHandover() {
+		if s.tryHandover() || w.model.isSuspended.Load() {
 			return
 		}
 		var err error
