@@ -15,6 +15,9 @@ func (s *scenario) countRefusedStarts(host *nodeHost) int {
 	host.mutex.Unlock()
 	host.startProcess()
 	time.Sleep(time.Minute)
+	if s.isConflicting(host) {
+		return 1 // That process keeps running.
+	}
 	host.mutex.Lock()
 	defer host.mutex.Unlock()
 	return host.refusalCount

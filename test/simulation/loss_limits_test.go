@@ -9,7 +9,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // commitPastLostLSNs writes N to the first block, and then reuses all lost LSNs for the second block.
@@ -160,15 +159,16 @@ func (s *scenario) restoreMapBesideEmptyNode(startsBeforeRestore bool) error {
 	holder.startProcess()
 	s.restartOnDisk('B', nil)
 	time.Sleep(time.Minute)
+	s.requireEqual("A conflicts with the monitors", s.isConflicting(holder), startsBeforeRestore)
 	return s.checkUnmodeledOpen(owner)
 }
 
 // Neither D nor E is a witness of A among 14 nodes.
 func useFourteenNodes(changed *settings) { changed.NodeCount = 14 }
 
-func TestKnownBugEmptyNodeOfBlankMonitorsIsASource(t *testing.T) {
+func TestEmptyNodeOfBlankMonitorsIsNoSource(t *testing.T) {
 	runScenarioWith(t, useFourteenNodes, func(s *scenario) {
-		knownbug.ExpectFailure(t, "an empty node that blank monitors have registered is a source", s.restoreMapBesideEmptyNode(true))
+		s.requireSuccess("open", s.restoreMapBesideEmptyNode(true))
 	})
 }
 

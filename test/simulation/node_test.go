@@ -140,7 +140,7 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 func (h *nodeHost) countRefusal(err error) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isExpected := h.expectsRefusal && (errors.Is(err, node.ErrLostHistory) || errors.Is(err, placement.ErrHistoryConflict)) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced)
+	isExpected := h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced)
 	if !isExpected {
 		return false
 	}

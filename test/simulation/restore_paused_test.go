@@ -9,9 +9,8 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
-	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -78,7 +77,7 @@ func (s *scenario) resumeWithoutMonitors(absent rune, resume func(), duration ti
 }
 
 func (s *scenario) replaceRefusedDisk(absent *nodeHost) {
-	s.requireRefusedStarts(absent)
+	s.requireConflict(absent)
 	absent.replaceDisk(nil)
 	s.requireEqual("refused starts on an empty disk", s.countRefusedStarts(absent), 0)
 	s.requireSuccess("stored value", s.checkStoredValue('N'))
@@ -235,19 +234,10 @@ func (s *scenario) readBesideResumedNode(reachesOtherNodes bool) error {
 	return nil
 }
 
-func TestKnownBugPausedNodeAnswersClientsAfterARestore(t *testing.T) {
+func TestPausedNodeAnswersNoClientAfterARestore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		knownbug.ExpectFailure(t, "clients read from a paused node that has missed a restore", s.readBesideResumedNode(false))
+		s.requireSuccess("reads", s.readBesideResumedNode(false))
 	})
-}
-
-// checkNewestMap returns the error with which restore-map would refuse, if the newest map had obsolete addresses for movedMembers.
-func (s *scenario) checkNewestMap(movedMembers string) error {
-	client := &config.Client{Nodes: []string{s.getMember('B').name}}
-	collected, err := status.Collect(s.ctx, s.auditor, client)
-	s.requireSuccess("collect the status", err)
-	s.applyToMembers(movedMembers, func(host *nodeHost) { collected.Map.Nodes[host.id-1].Address = s.nodes[s.NodeCount].name })
-	return collected.CheckMapHistory(s.ctx, s.auditor, client.ListNodeEndpoints())
 }
 
 // A has the highest map version, from the lost history. Other members restart in that history, and after the monitors have stopped.
@@ -261,11 +251,11 @@ func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
 				s.applyToMembers(restarts.late, (*nodeHost).startProcess)
 				time.Sleep(registrationDelay)
 				resume()
-				for _, movedMembers := range []string{"", "BCDE"} {
-					s.requireEqual("the lost map is refused", strings.Contains(fmt.Sprint(s.checkNewestMap(movedMembers)), "another history"), true)
+				for _, seeds := range []string{"A", "B"} {
+					s.requireError("restore-map", s.checkRestoreMap(seeds), placement.ErrHistoryConflict)
 				}
 				s.getMember('A').killProcess()
-				s.requireSuccess("check the map without A", s.checkNewestMap(""))
+				s.requireSuccess("check the map without A", s.checkRestoreMap("B"))
 			})
 		})
 	}
@@ -280,6 +270,6 @@ func TestMapIsRestoredBesideOlderDisksOfItsHistory(t *testing.T) {
 		s.applyToMembers("DE", (*nodeHost).cutPower)
 		restoreDisks()
 		s.restartMembers("DE")
-		s.requireSuccess("check the map", s.checkNewestMap(""))
+		s.requireSuccess("check the map", s.checkRestoreMap("B"))
 	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func (s *scenario) copyServersWithoutE() (restoreServers func()) { return s.copyServers("ABCD") }
@@ -95,7 +94,7 @@ func TestNodeThatMissedARestoreIsRefused(t *testing.T) {
 					test.beforeReturn(s)
 				}
 				resume()
-				s.requireRefusedStarts(absent)
+				s.requireConflict(absent)
 				s.requireStoredValue('N')
 
 				absent.replaceDisk(nil)
@@ -121,7 +120,7 @@ func TestNodeThatMissedARestoreWaitsForTheOtherReports(t *testing.T) {
 			time.AfterFunc(time.Second, s.blockMessages(selector{client: host.name, types: []wire.Message{&wire.Heartbeat{}}}))
 		})
 		s.commitInNewProcess("N")
-		s.requireRefusedStarts(absent)
+		s.requireConflict(absent)
 
 		s.restartOnEmptyDisks("E")
 		s.acceptRecognizedDisks()
@@ -130,7 +129,7 @@ func TestNodeThatMissedARestoreWaitsForTheOtherReports(t *testing.T) {
 	})
 }
 
-// The restored members have caught up from each other, but nothing has opened a database.
+// The restored members have caught up from each other, so they need their snapshots again.
 func TestNodeThatMissedARestoreBringsItsCommitsBack(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
@@ -140,7 +139,10 @@ func TestNodeThatMissedARestoreBringsItsCommitsBack(t *testing.T) {
 		time.Sleep(witnessDelay)
 		s.getMember('E').cutPower()
 		restoreServers()
-		s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('E')), 0)
+		s.requireConflict(s.getMember('E'))
+		s.requireError("restore-map", s.checkRestoreMap("E"), placement.ErrHistoryConflict)
+		restoreServers()
+		s.requireRestoredMap()
 		s.verifyIfAvailable("state after the return", owner)
 		s.acceptRecognizedDisks()
 		s.requireHealth()
@@ -167,6 +169,8 @@ func TestTwoNodesThatMissedARestoreBringTheirCommitsBack(t *testing.T) {
 			s.restartMembers("ABC")
 		}
 		s.restartMembers("DE")
+		s.applyToMembers("DE", s.requireConflict)
+		s.requireRestoredMap()
 		s.acceptRecognizedDisks()
 		s.requireHealth()
 		s.verifyOn("ABC", owner)
@@ -196,7 +200,7 @@ func (s *scenario) returnAfterRestarts(lostRestartCount, laterRestartCount int) 
 // Both histories use the same map versions for different processes.
 func TestNodeThatMissedARestoreIsRefusedAfterRestarts(t *testing.T) {
 	for lostRestartCount := range 7 {
-		for _, laterRestartCount := range []int{0, placement.RecentStartCount - 1} {
+		for _, laterRestartCount := range []int{0, 7} {
 			t.Run(fmt.Sprint(lostRestartCount, " lost, ", laterRestartCount, " later"), func(t *testing.T) {
 				runScenario(t, func(s *scenario) {
 					s.requireSuccess("refusal of E", s.returnAfterRestarts(lostRestartCount, laterRestartCount))
@@ -208,7 +212,7 @@ func TestNodeThatMissedARestoreIsRefusedAfterRestarts(t *testing.T) {
 
 func TestManyRestartsHideNoRestore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.requireSuccess("refusal of E", s.returnAfterRestarts(0, 2*len(placement.StartHistory{})))
+		s.requireSuccess("refusal of E", s.returnAfterRestarts(0, 32))
 	})
 }
 
@@ -240,16 +244,16 @@ func (s *scenario) returnAfterPowerLosses(earlierCount, laterCount int) error {
 }
 
 func TestManyPowerLossesHideNoRestore(t *testing.T) {
-	for _, counts := range [][2]int{{0, 30}, {3, 30}, {20, 11}} {
+	for _, counts := range [][2]int{{0, 30}, {3, 30}, {20, 11}, {4, 12}} {
 		t.Run(fmt.Sprint(counts[0], " earlier, ", counts[1], " later"), func(t *testing.T) {
 			runScenario(t, func(s *scenario) { s.requireSuccess("refusal of E", s.returnAfterPowerLosses(counts[0], counts[1])) })
 		})
 	}
 }
 
-func TestKnownBugPowerLossesOnBothSidesHideARestore(t *testing.T) {
+func TestPowerLossesOnBothSidesHideNoRestore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		knownbug.ExpectFailure(t, "the map forgets a restore between many power losses", s.returnAfterPowerLosses(4, 12))
+		s.requireSuccess("refusal of E", s.returnAfterPowerLosses(4, 12))
 	})
 }
 
@@ -268,9 +272,10 @@ func TestRefusedNodeKeepsItsCommitsForASecondRestore(t *testing.T) {
 		s.requireSuccess("commit", commitBlock(other, 'N'))
 		_ = other.Close(s.ctx) // Its checkpoint is blocked.
 		time.Sleep(witnessDelay)
-		s.requireRefusedStarts(absent)
+		s.requireConflict(absent)
 
 		restoreServers()
+		s.requireRestoredMap()
 		s.acceptRecognizedDisks()
 		s.requireHealth()
 		s.verifyOn("ABC", owner)
@@ -344,16 +349,10 @@ func TestReadTransactionIgnoresAProcessThatMissedARestore(t *testing.T) {
 func listReturningNodeMutations() []mutation {
 	return []mutation{
 		{"refusal of a node that has missed a restore", harness.Patch{
-			Path: "internal/monitor/restore.go", Function: "checkReturningWitness", Statement: "return nil",
-		}, "TestNodeThatMissedARestoreIsRefused", "refuses one start after another"},
-		{"map check of a reply", harness.Patch{
-			Path: "internal/transport/registration.go", Function: "CheckMapVersion", Statement: "return nil",
-		}, "TestReadTransactionIgnoresAProcessThatMissedARestore", "second block"},
-		{"history check of a node's map", harness.Patch{
-			Path: "internal/node/clustermap.go", Function: "mayBeOfOtherHistory", Statement: "return false",
-		}, "TestRestoredNodesInstallNoLostMap", "have replaced this process"},
-		{"registration check of a listing's requester", harness.Patch{
-			Path: "internal/node/clustermap.go", Function: "checkRequester", Statement: "return nil",
-		}, "TestPausedNodeIsNoSourceAfterARestore", "stored value"},
+			Path: "internal/monitor/history.go", Function: "checkPosition", Statement: "return nil",
+		}, "TestNodeThatMissedARestoreIsRefused", "conflicts with the monitors"},
+		{"history of a request and its reply", harness.Patch{
+			Path: "internal/protocol/placement/history.go", Function: "MergeHistory", Statement: "if !other.CoversPosition(h.GetPosition()) { return h, nil }",
+		}, "TestPausedNodeAnswersNoClientAfterARestore", "the lost value"},
 	}
 }

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// isConflicting reports whether the leading monitor names host as a node of another history.
+func (s *scenario) isConflicting(host *nodeHost) bool {
+	return slices.ContainsFunc(s.monitors.endpoints, func(endpoint transport.Endpoint) bool {
+		report, err := transport.Fetch[*wire.MonitorReport](s.ctx, s.auditor, endpoint, transport.ClassControl, &wire.GetMonitorReport{})
+		return err == nil && slices.Contains(report.ConflictingNodes, host.id)
+	})
+}
+
+// requireConflict starts host, and requires that the monitors refuse it.
+func (s *scenario) requireConflict(host *nodeHost) {
+	host.startProcess()
+	time.Sleep(20 * time.Second)
+	s.requireEqual(host.name+" conflicts with the monitors", s.isConflicting(host), true)
+}
+
+// runRestoreMap is `picket monitor restore-map --force` with a configuration that lists the members in seeds.
+func (s *scenario) runRestoreMap(seeds string, callLeader func(wire.Message) error) error {
+	var endpoints []transport.Endpoint
+	s.applyToMembers(seeds, func(host *nodeHost) { endpoints = append(endpoints, host.getEndpoint()) })
+	_, err := status.RestoreMap(s.ctx, s.auditor, endpoints, true, callLeader)
+	return err
+}
+
+// checkRestoreMap returns the error with which restore-map would refuse.
+func (s *scenario) checkRestoreMap(seeds string) error {
+	return s.runRestoreMap(seeds, func(wire.Message) error { return nil })
+}
+
+func (s *scenario) requireRestoredMap() {
+	s.requireSuccess("restore the map", s.runRestoreMap(memberLetters, func(request wire.Message) error {
+		s.requireMonitorCommand("restore the map", request)
+		return nil
+	}))
+	s.observer.forgetHistory()
+	time.Sleep(20 * time.Second)
+}
