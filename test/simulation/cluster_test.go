@@ -90,6 +90,8 @@ type cluster struct {
 	commitCount atomic.Uint64
 	// hasDetachedProcess says that a node may have had two processes at a time.
 	hasDetachedProcess atomic.Bool
+	// hasOneHistory says that the run never restores the monitors.
+	hasOneHistory atomic.Bool
 
 	mutex     sync.Mutex
 	databases []*database

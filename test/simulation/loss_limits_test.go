@@ -194,6 +194,7 @@ func TestNewClusterSurvivesAPowerLossBeforeItsFirstVote(t *testing.T) {
 		restorePower := s.cutPower(hosts)
 		unblock()
 		restorePower()
+		time.Sleep(monitorDelay) // The leader first stores its timeline.
 		s.waitForHealth(status.Healthy)
 	})
 }

@@ -95,6 +95,7 @@ func TestGapIsListedBesideAnAssumedLease(t *testing.T) {
 		s.abandonDisks()
 		s.waitForDamage()
 		s.cutPower(s.nodes[:s.NodeCount])()
+		time.Sleep(monitorDelay) // The leader first stores its timeline.
 		operator := s.startOperator()
 		defer operator.Close()
 		state, err := operator.client.DescribeDatabase(s.ctx, s.model.name)

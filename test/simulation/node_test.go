@@ -125,7 +125,8 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 		p.killProcess()
 		return
 	}
-	if !h.countRefusal(err) && !errors.Is(err, node.ErrHistoryChanged) && !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
+	joinsOtherHistory := errors.Is(err, node.ErrHistoryChanged) && !h.cluster.hasOneHistory.Load()
+	if !h.countRefusal(err) && !joinsOtherHistory && !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
 		h.cluster.reportFailure("%s stopped: %v", h.name, err)
 	}
 	h.killProcess()

@@ -113,7 +113,7 @@ func TestPromiseReplacedProcessNeverVotesAgain(t *testing.T) {
 
 func TestPromiseSecondProcessAtTheSameAddressIsRefused(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		member, version := s.getMember('A'), s.monitors.getMap().Version
+		member, generation := s.getMember('A'), s.monitors.getMap().Groups[0].Generation
 		first := member.detachProcess()
 		member.startProcess()
 		for index := range monitorCount {
@@ -121,7 +121,8 @@ func TestPromiseSecondProcessAtTheSameAddressIsRefused(t *testing.T) {
 			s.monitors.electLeader(index)
 			s.monitors.deposeOldLeaders()
 		}
-		s.requireEqual("map version beside a second process", s.monitors.getMap().Version, version)
+		s.requireEqual("generation beside a second process", s.monitors.getMap().Groups[0].Generation, generation)
+		s.requireEqual("the node's row is unchanged", s.monitors.getMap().GetNode(member.id).Version <= generation, true)
 		first.killProcess()
 		s.requireHealth()
 	})

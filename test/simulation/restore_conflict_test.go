@@ -11,10 +11,7 @@ import (
 
 // isConflicting reports whether the leading monitor names host as a node of another history.
 func (s *scenario) isConflicting(host *nodeHost) bool {
-	return slices.ContainsFunc(s.monitors.endpoints, func(endpoint transport.Endpoint) bool {
-		report, err := transport.Fetch[*wire.MonitorReport](s.ctx, s.auditor, endpoint, transport.ClassControl, &wire.GetMonitorReport{})
-		return err == nil && slices.Contains(report.ConflictingNodes, host.id)
-	})
+	return slices.Contains(s.listConflictingNodes(), host.id)
 }
 
 // requireConflict starts host, and requires that the monitors refuse it.

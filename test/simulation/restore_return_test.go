@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -95,7 +97,12 @@ func TestNodeThatMissedARestoreIsRefused(t *testing.T) {
 				}
 				resume()
 				s.requireConflict(absent)
-				s.requireStoredValue('N')
+				// The monitors serve no map during a conflict.
+				databases := startOperatorWith(quorum.Options{
+					Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: []transport.Endpoint{s.getMember('A').getEndpoint()}, Seed: s.random.Uint64(),
+				})
+				defer databases.Close()
+				s.requireSuccess("stored value", s.checkValueIn(databases, 'N'))
 
 				absent.replaceDisk(nil)
 				s.requireEqual("refused starts on an empty disk", s.countRefusedStarts(absent), 0)

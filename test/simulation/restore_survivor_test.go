@@ -233,6 +233,7 @@ func TestSurvivingOwnerNeedsTheBatchesOfItsCheckpoint(t *testing.T) {
 		owner := s.requireOpen(survivor, survivorDatabaseName)
 		s.commitValues(owner, "a")
 		restoreServers := s.copyAllServers()
+		s.monitors.killProcesses() // A lost tick would show the restore.
 		unblockBatches()
 		time.Sleep(3 * time.Minute)
 		s.requireEqual("the owner has sent its checkpoint", checkpointCount.Load() > 0, true)

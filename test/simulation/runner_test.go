@@ -154,7 +154,9 @@ func TestDataRaces(t *testing.T) {
 	if !harness.IsRaceEnabled() {
 		t.Skip("needs go test -race")
 	}
-	runSeedRange(t, buildWorker(t, true), *firstSeedFlag, max(*seedCountFlag/10, 1))
+	worker := buildWorker(t, true)
+	runSeedRange(t, worker, *firstSeedFlag, max(*seedCountFlag/10, 1))
+	runBatches(t, worker, splitSeeds(incidentSeedOffset+*firstSeedFlag, *incidentCountFlag/10))
 }
 
 // summary accumulates the results of concurrent workers.

@@ -113,6 +113,7 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 
 // auditHistories fails the run if ordinary faults make the monitors refuse a node. runNode fails it if a node refuses its disk.
 func (c *cluster) auditHistories(ctx context.Context) {
+	c.hasOneHistory.Store(true)
 	for clock.Sleep(ctx, time.Second) == nil {
 		if nodes := c.listConflictingNodes(); len(nodes) > 0 {
 			c.reportFailure("the monitors refuse the nodes %v without a restore (I4)", nodes)
