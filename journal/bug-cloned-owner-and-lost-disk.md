@@ -40,6 +40,8 @@ A member that is lost during that wait is not replaced, and `db check` needs its
 
 A swap still loses one copy: the new member stores a marker, and the former one deletes its log. The new member cannot wait for the operator as a voter does, because `db resolve` needs its answer.
 Keeping the record would need a log that stores several records for one LSN.
+Letting the new member inherit its predecessor's record was rejected by reasoning. Both can be sources of one catch-up, and the new member may have acknowledged the rival before it lost a disk.
+Either case counts a witness too many, and would turn a reported conflict into a silent wrong choice.
 
 ## Cost and limits
 
