@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,4 +35,24 @@ func TestAcceptedLossIsNotRecordedAsADeletion(t *testing.T) {
 	s.runBackup("create")
 	s.MustRunPicket("db", "delete", "orders")
 	s.expectStatuses(s.runBackup("create"), "orders deleted")
+}
+
+func TestEmptiedClusterCannotWriteToItsBackup(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(10))
+	s.executeAndClose("reopened", createTable, insertRows(10))
+	s.runBackup("create")
+	expected, objects := s.hashDatabase("reopened"), s.listObjects()
+	for _, server := range slices.Concat(s.ListNodes(), s.ListMonitors()) {
+		server.Kill()
+		server.Wipe()
+	}
+	s.Start()
+	s.executeAndClose("reopened", createTable)
+	s.expectError("another cluster with the same certificates", "create")
+	s.runBackup("prune", "--retain", "0s")
+	require.Equal(t, objects, s.listObjects())
+	s.expectStatuses(s.runBackup("restore", "--all", "--overwrite"), "orders restored", "reopened restored")
+	require.Equal(t, expected, s.hashDatabase("reopened"))
 }
