@@ -67,7 +67,7 @@ func TestClientEncodesTheVersionOfAnOlderServer(t *testing.T) {
 	f := newFixture(t)
 	listener, endpoint := f.openListener()
 	client := f.createClient()
-	request := &wire.LockList{WasVoter: true} // Only the newest version has this field.
+	request := &wire.LockList{RemainingUnknownLease: 1} // Only the newest version has this field.
 	result := startCall(client, endpoint, transport.ClassControl, request)
 	tlsConfig := f.createTLS(nodePeer)
 	tlsConfig.NextProtos = []string{wire.MinProtocolVersion.String()}
