@@ -87,7 +87,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	}
 	report.StoredGroupCount += uint32(len(n.repairer.ListStoredGroups()))
 	if includesGroups {
-		report.Groups = n.reportGroups(clusterMap)
+		report.Groups, report.RemainingUnknownLease = n.reportGroups(clusterMap), n.getRemainingUnknownLease(clusterMap)
 	}
 	return report
 }

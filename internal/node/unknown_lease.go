@@ -25,3 +25,15 @@ func (n *Node) assumeUnknownLeases(clusterMap *placement.Map, row *placement.Gro
 	defer g.mutex.Unlock()
 	g.AssumeUnknownLeases(n.options.Clock() + min(remaining, clusterMap.LeaseDuration))
 }
+
+// getRemainingUnknownLease returns how long the node still refuses new owners in any of its groups.
+func (n *Node) getRemainingUnknownLease(clusterMap *placement.Map) (remaining time.Duration) {
+	now := n.options.Clock()
+	for _, index := range n.listMemberships(clusterMap) {
+		g := &n.groups[index]
+		g.mutex.Lock()
+		remaining = max(remaining, g.GetRemainingUnknownLease(now))
+		g.mutex.Unlock()
+	}
+	return remaining
+}

@@ -27,3 +27,11 @@ func TestThirdNodeRestoresServiceAfterThreeCrashes(t *testing.T) {
 	})
 	cluster.StartClient(harness.Driver, "orders").ExpectOutput("SELECT * FROM item", "42")
 }
+
+func TestRestartedClusterIsReadyOnlyWhenItAdmitsOwners(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, "--nodes", "3", "--monitors", "1")
+	cluster.Stop()
+	cluster.Start()
+	cluster.StartClient(harness.Driver, "orders?lock_timeout=0").ExpectOutput("SELECT count(*) FROM sqlite_schema", "0")
+}

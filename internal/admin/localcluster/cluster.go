@@ -86,7 +86,7 @@ func (c *Cluster) listServers() error {
 }
 
 // Start creates the cluster if need be, starts the servers that are not running,
-// and waits until every node votes in all its groups. After an error other than
+// and waits until every node votes and admits owners in all its groups. After an error other than
 // ErrNotReady it stops the servers that it has started.
 func (c *Cluster) Start(ctx context.Context, options Options) error {
 	executable, err := os.Executable()
@@ -173,6 +173,9 @@ func (c *Cluster) checkReadiness(cluster *status.Cluster) error {
 		}
 		if node.CatchUpCount > 0 {
 			return fmt.Errorf("%s does not vote in %d of its %d groups", server.getName(), node.CatchUpCount, node.MemberCount)
+		}
+		if node.RemainingUnknownLease > 0 {
+			return fmt.Errorf("%s refuses new owners for another %v, until any lease from before the restart has ended", server.getName(), node.RemainingUnknownLease.Round(time.Millisecond))
 		}
 	}
 	return nil

@@ -150,14 +150,16 @@ type Node struct {
 	// HasOldDisk says that the disk has gone back in time, and that the node has not caught up since.
 	HasOldDisk bool `json:"has_old_disk"`
 	// AwaitedByCount counts the groups that wait for this node's disk.
-	AwaitedByCount  int               `json:"awaited_by_count"`
-	StaleShardCount uint64            `json:"stale_shard_count"`
-	Uptime          time.Duration     `json:"uptime_nanoseconds"`
-	FlushLatency    time.Duration     `json:"flush_latency_nanoseconds"`
-	DiskCapacity    uint64            `json:"disk_capacity"`
-	DiskAvailable   uint64            `json:"disk_available"`
-	IsDiskFull      bool              `json:"is_disk_full"`
-	Counters        map[string]uint64 `json:"counters,omitempty"`
+	AwaitedByCount  int           `json:"awaited_by_count"`
+	StaleShardCount uint64        `json:"stale_shard_count"`
+	Uptime          time.Duration `json:"uptime_nanoseconds"`
+	// RemainingUnknownLease is how long the node still refuses new owners after a restart of its groups.
+	RemainingUnknownLease time.Duration     `json:"-"`
+	FlushLatency          time.Duration     `json:"flush_latency_nanoseconds"`
+	DiskCapacity          uint64            `json:"disk_capacity"`
+	DiskAvailable         uint64            `json:"disk_available"`
+	IsDiskFull            bool              `json:"is_disk_full"`
+	Counters              map[string]uint64 `json:"counters,omitempty"`
 	// UnverifiedSize is the bytes of blocks that the node has yet to read since its start.
 	UnverifiedSize uint64 `json:"unverified_bytes"`
 	// IsUnreachableByPeer says that another node could not compare its shards with this one.

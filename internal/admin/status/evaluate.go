@@ -60,6 +60,7 @@ func describeNode(row *placement.Node, report Report) Node {
 	node := Node{ID: row.ID, Address: row.Address, Rack: row.Rack, IsReachable: report.NodeReport != nil}
 	if node.IsReachable {
 		node.Uptime, node.FlushLatency, node.StoredCount = report.Uptime, report.FlushLatency, int(report.StoredGroupCount)
+		node.RemainingUnknownLease = report.RemainingUnknownLease
 		node.DiskCapacity, node.DiskAvailable, node.IsDiskFull = report.DiskCapacity, report.DiskAvailable, report.IsDiskFull()
 		node.Version, node.BootID, node.Activity = report.Version, report.BootID, report.Activity
 		node.Counters = make(map[string]uint64, len(report.Counters))

@@ -133,6 +133,8 @@ type NodeReport struct {
 	Position placement.HistoryPosition
 	// RecoveryID is the last recovery attempt in which the disk has taken part, or 0.
 	RecoveryID uint64
+	// RemainingUnknownLease is the longest LockList.RemainingUnknownLease of the node's groups. Only a report with Groups has it.
+	RemainingUnknownLease time.Duration
 }
 
 // GetPosition returns n.Position, or the position of a node of release 0.2.1 on timeline 0.
@@ -167,6 +169,7 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &n.MaxClusterVersion)
 		n.Position.CodeFields(c)
 		codec.CodeFixed64(c, &n.RecoveryID)
+		codec.CodeInteger(c, &n.RemainingUnknownLease)
 	}
 }
 
