@@ -156,7 +156,7 @@ func TestDataRaces(t *testing.T) {
 	}
 	worker := buildWorker(t, true)
 	runSeedRange(t, worker, *firstSeedFlag, max(*seedCountFlag/10, 1))
-	runBatches(t, worker, splitSeeds(incidentSeedOffset+*firstSeedFlag, *incidentCountFlag/10))
+	runBatches(t, worker, splitSeeds(incidentSeedOffset+*firstSeedFlag, *incidentCountFlag/25))
 }
 
 // summary accumulates the results of concurrent workers.

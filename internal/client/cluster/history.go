@@ -79,6 +79,10 @@ func (c *Client) changeHistory(tracker *placement.HistoryTracker, other *placeme
 	if previous.Tracker != tracker {
 		return
 	}
+	// An operation in flight can still look up a node that only the previous history has added.
+	for _, node := range previous.Nodes[min(len(other.Nodes), len(previous.Nodes)):] {
+		other.Nodes = append(other.Nodes, placement.Node{ID: node.ID, Address: node.Address, State: placement.NodeLost})
+	}
 	other.RestoreCount = previous.RestoreCount + 1
 	c.Logger.Warn("the cluster has been restored to an earlier state",
 		"previous_position", tracker.GetHistory().GetPosition().String(), "position", other.GetPosition().String())
