@@ -25,7 +25,8 @@ var errUpdateRate = fmt.Errorf("%w: map updates exceed %d bytes per second", wir
 // updateCache shares the replies that lead to one map, so that a new version
 // costs a few scans and encodings of the map, and not one per node.
 type updateCache struct {
-	version uint64
+	// position is that of the cached updates. A restarted node cannot join with an update whose tick is before that of its disk.
+	position placement.HistoryPosition
 	// updates is indexed by Update.Since.
 	updates map[uint64]*wire.MapUpdate
 	limiter *rate.Limiter
@@ -42,9 +43,9 @@ func (c *updateCache) getUpdate(current *placement.Map, since uint64) (*wire.Map
 		return nil, errUpdateRate
 	}
 	update := c.updates[since]
-	if c.version != current.Version || update == nil && len(c.updates) == maxCachedUpdateCount {
+	if c.position != current.GetPosition() || update == nil && len(c.updates) == maxCachedUpdateCount {
 		clear(c.updates)
-		c.version, update = current.Version, nil
+		c.position, update = current.GetPosition(), nil
 	}
 	costFactor := 1
 	if update == nil {
