@@ -30,7 +30,7 @@ func (s *scenario) commitPastLostLSNs() {
 // checkValueOnA returns an error only if a new owner that reads from A alone gets another value than N.
 func (s *scenario) checkValueOnA() error {
 	defer s.blockMessages(selectTypes("BC", &wire.ReadBlocks{}))()
-	databases := s.startOperator()
+	databases := s.startOperatorAtMember('B')
 	defer databases.Close()
 	owner := s.requireOpen(databases, s.model.name)
 	content := make([]byte, 1)
@@ -117,9 +117,11 @@ func TestProcessOfRestoredMonitorsServesNoClient(t *testing.T) {
 		s.requireSuccess("value on A", s.checkValueOnA())
 		s.requireStoredValue('N')
 
-		holder.allowReplacedExit()
 		unblock()
-		s.requireRefusedStarts(holder)
+		time.Sleep(time.Minute)
+		s.requireEqual("A conflicts with the monitors", s.isConflicting(holder), true)
+		s.requireEqual("A is up", s.monitors.getMap().GetNode(holder.id).IsUp, false)
+		s.requireSuccess("value on A", s.checkValueOnA())
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -26,8 +27,15 @@ type operator struct {
 	volumes *volume.Manager
 }
 
-func (s *scenario) startOperator() operator {
-	return startOperatorWith(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: s.random.Uint64()})
+func (s *scenario) startOperator() operator { return s.startOperatorAt(s.monitors.endpoints...) }
+
+// startOperatorAtMember works during a conflict of histories, when the monitors serve no map.
+func (s *scenario) startOperatorAtMember(letter rune) operator {
+	return s.startOperatorAt(s.getMember(letter).getEndpoint())
+}
+
+func (s *scenario) startOperatorAt(seeds ...transport.Endpoint) operator {
+	return startOperatorWith(quorum.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: seeds, Seed: s.random.Uint64()})
 }
 
 func startOperatorWith(options quorum.Options) operator {

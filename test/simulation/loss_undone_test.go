@@ -33,6 +33,7 @@ func TestUndoneLossAdmitsNoDiskFromBeforeAnotherLoss(t *testing.T) {
 			s.requireSuccess("value on A", s.checkValueOnA())
 		}
 		s.wipeDisks([]*nodeHost{holder, absent})
+		s.requireSuccess("end of the conflict", s.waitUntil(func() error { return checkEqual(s.isConflicting(holder), false) }))
 		s.waitForHealth(status.Healthy)
 		s.requireStoredValue('N')
 	})

@@ -115,6 +115,12 @@ func TestPromiseTwoOldDisksHideNoCommit(t *testing.T) {
 				test.prepareStart(s, restoreMonitors)
 				s.applyToMembers("AB", (*nodeHost).startProcess)
 				s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
+				if test.delay == witnessDelay {
+					// The witnesses have stored ticks that the monitors have lost.
+					s.requireEqual("D conflicts with the monitors", s.isConflicting(s.getMember('D')), true)
+					s.requireRestoredMap()
+					s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
+				}
 				s.cutPower([]*nodeHost{s.getMember('A'), s.getMember('B')})()
 				s.requireFailedOpen(memberLetters, quorum.ErrUnavailable)
 

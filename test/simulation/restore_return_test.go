@@ -7,10 +7,8 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
-	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -97,10 +95,7 @@ func TestNodeThatMissedARestoreIsRefused(t *testing.T) {
 				}
 				resume()
 				s.requireConflict(absent)
-				// The monitors serve no map during a conflict.
-				databases := startOperatorWith(quorum.Options{
-					Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: []transport.Endpoint{s.getMember('A').getEndpoint()}, Seed: s.random.Uint64(),
-				})
+				databases := s.startOperatorAtMember('A')
 				defer databases.Close()
 				s.requireSuccess("stored value", s.checkValueIn(databases, 'N'))
 
@@ -360,6 +355,6 @@ func listReturningNodeMutations() []mutation {
 		}, "TestNodeThatMissedARestoreIsRefused", "conflicts with the monitors"},
 		{"history of a request and its reply", harness.Patch{
 			Path: "internal/protocol/placement/history.go", Function: "MergeHistory", Statement: "if !other.CoversPosition(h.GetPosition()) { return h, nil }",
-		}, "TestPausedNodeAnswersNoClientAfterARestore", "the lost value"},
+		}, "TestPausedNodeAnswersNoClientAfterARestore", "have replaced this process"},
 	}
 }

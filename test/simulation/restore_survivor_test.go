@@ -211,6 +211,7 @@ func TestSurvivingOwnerSendsLostChunksAgain(t *testing.T) {
 		limits.TransferBlockCount = int(s.Layout.StripeBlockCount)
 		owner := s.startClient("owner", limits, s.random, func(*client) {}).requireSession(s.model)
 		restoreServers := s.copyAllServers()
+		s.monitors.killProcesses() // A lost tick would show the restore.
 		_, chunkCount := s.addFilter(simnet.Deliver, selectTypes("", &wire.WriteChunk{}))
 		transaction := owner.beginTransaction()
 		for index := range 200 {
