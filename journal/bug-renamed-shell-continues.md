@@ -10,7 +10,8 @@ The extension enabled all of its checks for the shell by the program's file name
 ## Fix
 
 The shell defines the SQL function `shell_add_schema` on each of its connections, as versions 3.32.3, 3.40.1 and 3.53.4 do. Each load looks for it in `PRAGMA function_list` of the loading connection.
-A `.progress --limit` or a low `.limit` fails that query, and the first version then continued after a failed `.open`. The file name now decides if the query fails, so only a renamed shell with such a limit remains undetected.
+A `.progress --limit` or a low `.limit` fails that query, and the first version then continued after a failed `.open`. The second let the file name decide then, which missed a renamed shell with such a limit.
+Now a failed query is followed by a call of the function. Only a host whose query fails, as under an authorizer, gets that error in its log.
 
 Rejected without a build:
 

@@ -1,7 +1,6 @@
 #define _GNU_SOURCE
 #include "shell.h"
 
-#include <errno.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -31,8 +30,11 @@ static int find_shell_function(void *is_found, int column_count, char **values, 
 bool picket_detect_shell(sqlite3 *loader, const abi_routines *sqlite) {
     bool is_found = false;
     int code = sqlite->exec(loader, "PRAGMA function_list", find_shell_function, &is_found, NULL);
-    // .progress and .limit can fail that query.
-    is_found |= code != ABI_OK && strcmp(program_invocation_short_name, "sqlite3") == 0;
+    // .progress and .limit can fail that query. They stop a call only after its name is resolved.
+    if (code != ABI_OK) {
+        code = sqlite->exec(loader, "SELECT shell_add_schema(0,0,0)", NULL, NULL, NULL);
+        is_found |= code == ABI_OK || code == ABI_INTERRUPT || code == ABI_NOMEM;
+    }
     if (is_found && !is_shell) {
         is_shell = true;
         setvbuf(stderr, error_line, _IOLBF, sizeof error_line - 1);

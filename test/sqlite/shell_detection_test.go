@@ -1,7 +1,6 @@
 package sqlite_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestRenamedShellStoresNothingAfterAFailedOpen(t *testing.T) {
@@ -33,26 +31,15 @@ func TestRenamedShellStoresNothingAfterAFailedOpen(t *testing.T) {
 func TestLimitedShellStoresNothingAfterAFailedOpen(t *testing.T) {
 	t.Parallel()
 	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
-	for _, limitCommand := range []string{".progress 1 --limit 100 --quiet", ".limit vdbe_op 100"} {
-		shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"))
+	shellPath := filepath.Join(t.TempDir(), "console")
+	require.NoError(t, os.Symlink(harness.RequireTool(t, "sqlite3"), shellPath))
+	for _, limitCommand := range []string{".progress 1 --limit 100 --quiet", ".limit vdbe_op 100", ".limit column 2"} {
+		shell := cluster.NewCommand(shellPath)
 		shell.Stdin = strings.NewReader(limitCommand + "\n.load " + extensionPath + "\n.open file:missing?mode=rw&vfs=picket\nPRAGMA user_version=1;\nSELECT 'stored';\n")
 		output, err := shell.Output()
 		require.Error(t, err, limitCommand)
 		require.NotContains(t, string(output), "stored", limitCommand)
 	}
-}
-
-func TestRenamedAndLimitedShellReportsAFailedOpen(t *testing.T) {
-	t.Parallel()
-	shellPath := filepath.Join(t.TempDir(), "console")
-	require.NoError(t, os.Symlink(harness.RequireTool(t, "sqlite3"), shellPath))
-	shell := harness.NewCommand(t, shellPath)
-	shell.Stdin = strings.NewReader(".limit vdbe_op 100\n.load " + harness.BuildExtension(t) + "\n.open file:orders?mode=invalid&vfs=picket\nPRAGMA user_version=1;\n")
-	var violation error
-	if shell.Run() == nil {
-		violation = errors.New("the shell exits with 0 after a write to a temporary database, expected an error")
-	}
-	knownbug.ExpectFailure(t, "a renamed shell with limits", violation)
 }
 
 func TestProgramWithTheShellsNameContinuesAfterAFailedOpen(t *testing.T) {

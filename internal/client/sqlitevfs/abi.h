@@ -12,6 +12,7 @@ enum {
     ABI_BUSY = 5,
     ABI_LOCKED = 6,
     ABI_NOMEM = 7,
+    ABI_INTERRUPT = 9,
     ABI_IOERR = 10,
     ABI_CORRUPT = 11,
     ABI_NOTFOUND = 12,
