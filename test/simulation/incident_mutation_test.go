@@ -23,23 +23,11 @@ func listIncidentMutations() []mutation {
 		createMutation("position on the disk", "node/diskhistory/tracker.go", "GetDiskHistory",
 			"if t.GetState() == Unverified { t.initial = placement.History{} }"),
 		createMutation("client's change of history", "client/cluster/history.go", "changeHistory", "return"),
-		createMutation("end of the leases of another history", "client/cluster/view.go", "publishViewLocked", "clusterMap.RestoreCount = 0"),
-		createMutation("timeline of a restored map", "monitor/history.go", "restoreMap",
-			"if restored, _ := (*placement.Map)(nil).ApplyServerUpdate(&request.Update); restored != nil { return restored.AdvanceTick().Reissue(restored.GetNextVersion()), nil }"),
 		createMutation("longest history of a restored map", "admin/status/history.go", "mergeStoredMaps", "stored = stored[:min(len(stored), 1)]"),
-		createMutation("fence of a recovery", "protocol/placement/loss.go", "HasLossSince", "return m.RestoreCount > earlier.RestoreCount"),
-		createMutation("majority of a recovery", "monitor/recovery/plan.go", "createPlan", `
-			clusterMap = new(*clusterMap)
-			clusterMap.Groups = slices.Clone(clusterMap.Groups)
-			for index, row := range clusterMap.Groups {
-				group, present := *row, slices.DeleteFunc(slices.Clone(row.Members), func(member placement.Member) bool { return disks[member.Node] == nil })
-				group.Members, clusterMap.Groups[index] = append(slices.Repeat(present, 4), row.Members...), &group
-			}`),
 		createMutation("union of a recovery", "node/recovery.go", "copyUnion", "return wire.Floors{}, nil"),
 		createMutation("required LSNs of a recovery", "monitor/recovery/damage.go", "computeRequiredLSN", "return 0"),
 		createMutation("ID of a recovery", "protocol/placement/history.go", "HasMissedRecovery", "return false"),
 		createMutation("abort of a recovery", "monitor/recovery/plan.go", "checkSameProcesses", "return nil"),
-		createMutation("root timeline of blank monitors", "protocol/placement/history.go", "StartHistory", "return m"),
 	}
 }
 

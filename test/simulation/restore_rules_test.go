@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// No commit is lost, so the owner's verification of its last record would succeed.
+func TestRuleRecoveryEndsEarlierLeases(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(0, "before the recovery")
+		s.acceptOldDisks(memberLetters)
+		s.requireHealth()
+		s.requireError("commit of the earlier owner", owner.fillBlocks(0, 1, 'x'), lease.ErrDisksLost)
+	})
+}
+
+// The restore loses only an election.
+func TestRuleChangeOfHistoryEndsLeases(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(0, "before the snapshot")
+		time.Sleep(checkpointDelay)
+		restoreServers := s.copyServers(memberLetters)
+		s.cutPower(nil)()
+		time.Sleep(2 * s.Lease)
+		restoreServers()
+		s.requireError("commit of the earlier owner", owner.fillBlocks(0, 1, 'x'), lease.ErrDisksLost)
+	})
+}
+
+// Only E has the last ticks of the lost leader's timeline, which the new leader must not use again.
+func TestRuleRestoredMapStartsATimeline(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.applyToMembers("ABCD", (*nodeHost).cutPower)
+		time.Sleep(10 * time.Second)
+		startMonitors := s.cutPower(nil)
+		s.getMember('E').cutPower()
+		s.monitors.emptyStore()
+		startMonitors()
+		s.restartMembers("ABCD")
+		s.requireRestoredMap()
+		s.requireConflict(s.getMember('E'))
+	})
+}
+
+// listHistoryRuleMutations has the rules whose removal other checks hide from the seeds of TestIncidents.
+func listHistoryRuleMutations() []mutation {
+	return []mutation{
+		{"end of the leases of another history", harness.Patch{
+			Path: "internal/client/cluster/view.go", Function: "publishViewLocked",
+			Statement: "clusterMap.RestoreCount = 0",
+		}, "TestRuleChangeOfHistoryEndsLeases", "commit of the earlier owner"},
+		{"timeline of a restored map", harness.Patch{
+			Path: "internal/monitor/history.go", Function: "restoreMap",
+			Statement: "if restored, _ := (*placement.Map)(nil).ApplyServerUpdate(&request.Update); restored != nil { return restored.AdvanceTick().Reissue(restored.GetNextVersion()), nil }",
+		}, "TestRuleRestoredMapStartsATimeline", "conflicts with the monitors"},
+		{"fence of a recovery", harness.Patch{
+			Path: "internal/protocol/placement/loss.go", Function: "HasLossSince",
+			Statement: "return m.RestoreCount > earlier.RestoreCount",
+		}, "TestRuleRecoveryEndsEarlierLeases", "commit of the earlier owner"},
+		{"majority of a recovery", harness.Patch{
+			Path: "internal/monitor/recovery/plan.go", Function: "createPlan",
+			Statement: `
+			clusterMap = new(*clusterMap)
+			clusterMap.Groups = slices.Clone(clusterMap.Groups)
+			for index, row := range clusterMap.Groups {
+				group, present := *row, slices.DeleteFunc(slices.Clone(row.Members), func(member placement.Member) bool { return disks[member.Node] == nil })
+				group.Members, clusterMap.Groups[index] = append(slices.Repeat(present, 4), row.Members...), &group
+			}`,
+		}, "TestAbandonNeedsARunningMajority", "recovery: returned"},
+		{"root timeline of blank monitors", harness.Patch{
+			Path: "internal/protocol/placement/history.go", Function: "StartHistory",
+			Statement: "return m",
+		}, "TestEmptyNodeOfBlankMonitorsIsNoSource", "conflicts with the monitors"},
+	}
+}
