@@ -44,6 +44,9 @@ func TestRuleRestoredMapStartsATimeline(t *testing.T) {
 		startMonitors()
 		s.restartMembers("ABCD")
 		s.requireRestoredMap()
+		for range 5 {
+			s.restartMembers("ABCD")
+		}
 		s.requireConflict(s.getMember('E'))
 	})
 }
