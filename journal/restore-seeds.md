@@ -21,10 +21,11 @@ It restores a node alone only if the monitors hold a later position of that disk
 With the commands of release 0.2.1, 144 of 300 seeds failed. In 70 of them a node modified or accepted a disk that the new rules refuse, and most others could not finish, partly because the operator was written for the new rules.
 Without the check of refused disks, one seed of 1,000 gave a reader a state without acknowledged commits.
 
-About 4,000 seeds ran on the new code while it was being written. They found:
+About 6,000 seeds ran on the new code while it was being written. They found:
 
 | Finding | Frequency | Outcome |
 |---|---|---|
+| An owner's read that was repeated across the client's change of history returned a block of the restored history. Only renewals and log requests checked the lease against the new map | 1 | Fixed |
 | A damaged database whose required LSN was below the group's purge floor left the status `healthy` | 3 of about 650 | Fixed |
 | A node held a mutex during a recovery's flush, which stops the simulated clock | Common | Fixed |
 | A second recovery marked a deleted and purged name as damaged | 1 | Fixed |

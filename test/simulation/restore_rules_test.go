@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -30,6 +31,24 @@ func TestRuleChangeOfHistoryEndsLeases(t *testing.T) {
 		time.Sleep(2 * s.Lease)
 		restoreServers()
 		s.requireError("commit of the earlier owner", owner.fillBlocks(0, 1, 'x'), lease.ErrDisksLost)
+	})
+}
+
+// The read is repeated under the restored map, before a renewal has failed the lease.
+func TestRuleReadDoesNotContinueInAnotherHistory(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.createStripes()
+		restoreServers := s.copyServers(memberLetters)
+		s.cutPower(nil)()
+		time.Sleep(witnessDelay)
+		owner := s.openOn(memberLetters)
+		s.blockMessages(selectTypes("", &wire.Renew{}, &wire.Probe{}))
+		waitForRead := startOperation(func() error {
+			time.Sleep(time.Millisecond)
+			return owner.verifyContent()
+		})
+		restoreServers()
+		s.requireError("read of the earlier owner", waitForRead(), lease.ErrDisksLost)
 	})
 }
 

@@ -73,6 +73,10 @@ func (l *Lease) RetryWithLease(ctx context.Context, attempt func(context.Context
 		if err := l.CheckLease(); err != nil {
 			return cluster.MarkPermanent(err)
 		}
+		// The term can outlast a restore or a recovery, and a shard of the new history can have a version that a read accepts.
+		if err := l.checkNoLoss(view); err != nil {
+			return cluster.MarkPermanent(err)
+		}
 		err := attempt(ctx, view)
 		l.HandleRefusal(err)
 		return err
