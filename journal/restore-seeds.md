@@ -25,7 +25,7 @@ About 6,000 seeds ran on the new code while it was being written. They found:
 
 | Finding | Frequency | Outcome |
 |---|---|---|
-| An owner's read that was repeated across the client's change of history returned a block of the restored history. Only renewals and log requests checked the lease against the new map | 1 | Fixed |
+| An owner's read that was repeated across the client's change of history returned a block of the restored history. A takeover's repeated fence gave a restored shard a lost epoch, which blocked later opens. Only renewals and guarded writes checked the lease against the new map | 2 of 2,500 | Fixed |
 | A damaged database whose required LSN was below the group's purge floor left the status `healthy` | 3 of about 650 | Fixed |
 | A node held a mutex during a recovery's flush, which stops the simulated clock | Common | Fixed |
 | A second recovery marked a deleted and purged name as damaged | 1 | Fixed |
