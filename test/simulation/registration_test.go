@@ -228,6 +228,12 @@ func listRegistrationMutations() []mutation {
 		{"process check of a renewal", ignoreProcess, "TestPromiseReplacedProcessRenewsNoLease", "open during the lease"},
 		{"map check of a registration", ignoreMapVersion, "TestPromiseReplacedProcessNeverVotesAgain", "open on ABC"},
 		{"map check of a delayed heartbeat", ignoreMapVersion, "TestPromiseDelayedHeartbeatChangesNothing", "have replaced this process"},
+		{"history check of a reply to a client", harness.Patch{
+			Path: "internal/client/cluster/view.go", Function: "publishViewLocked", Statement: "clusterMap.Settings.ClusterVersion = placement.HistoryVersion - 1",
+		}, "TestReadTransactionIgnoresAProcessThatMissedARestore", "second block"},
+		{"registration check of a requester", harness.Patch{
+			Path: "internal/node/clustermap.go", Function: "checkRequester", Statement: "return nil",
+		}, "TestRuleUnregisteredProcessGetsNoListing", "listing for another boot ID"},
 		{"refusal of a second process", harness.Patch{
 			Path: monitorPath, Function: "isFromSecondProcess", Statement: "return false",
 		}, "TestPromiseSecondProcessAtTheSameAddressIsRefused", "beside a second process"},
