@@ -42,14 +42,19 @@ func (c *cluster) callLeadingMonitor(ctx context.Context, request wire.Message) 
 
 // runRecovery makes one attempt, as `picket node abandon` and `accept-old-disk` do.
 func (s *scenario) runRecovery(request *wire.Recover) (*wire.RecoveryReport, error) {
-	request = new(*request)
+	return recovery.AwaitReport(s.ctx, s.addToken(*request), s.callLeadingMonitor)
+}
+
+// addToken must run on the scenario's goroutine, because s.random is not safe for concurrent use.
+func (s *scenario) addToken(request wire.Recover) *wire.Recover {
 	request.Token = s.random.Uint64()
-	return recovery.AwaitReport(s.ctx, request, s.callLeadingMonitor)
+	return &request
 }
 
 func (s *scenario) startRecovery(request *wire.Recover) (waitForRecovery func() error) {
+	request = s.addToken(*request)
 	return startOperation(func() error {
-		_, err := s.runRecovery(request)
+		_, err := recovery.AwaitReport(s.ctx, request, s.callLeadingMonitor)
 		return err
 	})
 }
