@@ -88,8 +88,8 @@ func (p *pinnedLog) pinLog(ctx context.Context, log Recovery, replicaCount int) 
 		}
 	}
 	var err error
-	for replies, majority := range p.sendChunkPins(&log, pinnedLSN) {
-		err = cmp.Or(err, replies.AwaitSuccesses(ctx, majority))
+	for _, request := range p.sendChunkPins(&log, pinnedLSN) {
+		err = cmp.Or(err, request.replies.AwaitSuccesses(ctx, request.majority))
 	}
 	err = cmp.Or(pinners.Wait(), err)
 
@@ -145,16 +145,21 @@ func (p *pinnedLog) tryPinCheckpoint(ctx context.Context, origin string, fetchCh
 	return isValid
 }
 
-// sendChunkPins creates or renews the pin of each record above afterLSN that has chunks. It returns the required number of successes for each.
-func (p *pinnedLog) sendChunkPins(log *Recovery, afterLSN uint64) map[*fanout.Collector]int {
-	view, requests := p.client.GetView(), map[*fanout.Collector]int{}
+type chunkPinRequest struct {
+	replies  *fanout.Collector
+	majority int
+}
+
+// sendChunkPins creates or renews the pin of each record above afterLSN that has chunks.
+func (p *pinnedLog) sendChunkPins(log *Recovery, afterLSN uint64) (requests []chunkPinRequest) {
+	view := p.client.GetView()
 	for index := len(log.Records) - 1; index >= 0 && log.Records[index].LSN > afterLSN; index-- {
 		if record := &log.Records[index]; wire.GetRecordKind(record.Payload) == wire.RecordChunkIndex {
 			address := p.findAddress(log, record.LSN)
 			replies := p.client.SendToMembers(view, address, transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
 				return &wire.PinChunks{Route: route, LSN: record.LSN}
 			})
-			requests[replies] = view.GetLogGroup(address).CountMajority()
+			requests = append(requests, chunkPinRequest{replies, view.GetLogGroup(address).CountMajority()})
 		}
 	}
 	return requests

@@ -50,12 +50,12 @@ func (s *Store) ListUnverifiedRanges() (ranges []UnverifiedRange) {
 	s.mutex.Lock()
 	shards := slices.Collect(maps.Keys(s.unverified))
 	s.mutex.Unlock()
+	slices.SortFunc(shards, func(a, b *shard) int { return a.key.Compare(b.key) })
 	for _, shard := range shards {
 		if remaining, isFound := s.findUnverifiedRange(shard); isFound {
 			ranges = append(ranges, remaining)
 		}
 	}
-	slices.SortFunc(ranges, func(a, b UnverifiedRange) int { return a.Compare(b.Key) })
 	return ranges
 }
 
