@@ -1,5 +1,7 @@
 # An empty node that blank monitors have registered is a source
 
+[History positions](history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
+
 A model that tested the operator's procedures suspected it, and the simulation shows it. It is open.
 
 Among 14 nodes, five commits were on three members. The monitors and two of those members lost their disks, and the third was down, as were all witnesses of the first.

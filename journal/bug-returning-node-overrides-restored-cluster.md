@@ -1,5 +1,7 @@
 # A node that had missed a restore replaced later commits
 
+[History positions](history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
+
 Found by a model that tested the clients. Release 0.2.0 has it too. **Part of it is open.**
 
 ## How it showed

@@ -1,0 +1,237 @@
+# Journal
+
+Each page records one decision or bug: the problem, the options, the measurements and the wrong guesses. A page describes the code of its time, and [the manual](../docs/architecture.md) describes the present.
+
+## Decisions and measurements
+
+- [Access control](access-control.md)
+- [The agent's transport](agent-transport.md)
+- [Assumptions about SQLite, the kernel and etcd](assumptions.md)
+- [Block passes: how to find the changes, and how to lay out the bucket](backup.md)
+- [Baseline](baseline.md)
+- [One tool for every load shape](benchmark-shapes.md)
+- [Checkpoint interval against takeover time](checkpoint-interval.md)
+- [The client's cache, read-ahead and memory budget](client-cache.md)
+- [The client's work in a commit](client-commit-path.md)
+- [Fewer round trips for cold reads](client-reads.md)
+- [The structure of the client](client-structure.md)
+- [Cloned owners and stopped clocks](cloned-owners.md)
+- [Tests against real processes](cluster-tests.md)
+- [Commit latency and CPU](commit-latency.md)
+- [Cache misses of a commit in the client](commit-prefetch.md)
+- [Commit protocol](commit-protocol.md)
+- [Frames, and what they leave of a commit's cost](commit-stream.md)
+- [Contradictions between the documents](contradictions.md)
+- [Copies in deltas](copy-operation.md)
+- [What the fixes of release 0.2.1 cost on the commit and read paths](cost-of-the-fixes.md)
+- [Deleted names](deleted-names.md)
+- [Byte-range deltas, whole blocks and compression](delta-encoding.md)
+- [Deployment from the manual](deployment.md)
+- [The Go driver uses no private field of mattn/go-sqlite3](driver-without-reflection.md)
+- [Erasing deleted rows](erasure.md)
+- [The fault check on real processes](fault-check.md)
+- [Leases and fencing](fencing.md)
+- [Ten minutes of load and faults on the quarter](fleet-plans.md)
+- [The fleet at 2 million commits/s](fleet-run.md)
+- [Bottlenecks at fleet scale](fleet-scale.md)
+- [A Go runtime for a forked child](fork.md)
+- [A restart of all nodes](full-restart.md)
+- [The Go scheduler under SQLite's threads](go-scheduler.md)
+- [Choosing a process's group](group-selection.md)
+- [Handing calls to Go](handoff.md)
+- [Handing a database over](handover.md)
+- [Proving `healthy` and `drained`](health-audit.md)
+- [Each history has a name](history-positions.md)
+- [The Go runtime inside another program](host-process.md)
+- [The host's signals and address space](host-signals.md)
+- [Hosts as failure domains](hosts.md)
+- [Import: a consistent snapshot of a file that must not change](import.md)
+- [Transactions larger than a record](large-transactions.md)
+- [Load: importing straight into the shards](load.md)
+- [The lock queue](lock-queue.md)
+- [Log format and recovery](log-recovery.md)
+- [Log compaction and the full disk](log-space.md)
+- [An extensible cluster map](map-format.md)
+- [One rule for the catch-ups of a member change](member-changes.md)
+- [Restarts and member changes](merge.md)
+- [The monitors](monitors.md)
+- [What the model of the movable log left out](movable-log-review.md)
+- [A log that can leave its home group](movable-log.md)
+- [The structure of the storage node](node-structure.md)
+- [Disks that go back in time](old-disks.md)
+- [Opens and imports that reported success for data that went elsewhere](open-destination.md)
+- [Making overload end](overload.md)
+- [Placement and member changes](placement.md)
+- [A private WAL index for each connection](private-wal-index.md)
+- [Review of the purge, the erasure and the watermark](purge-and-watermark-review.md)
+- [Readers without a lease](readers.md)
+- [One recovery in place of accepted losses](recovery.md)
+- [A data directory that later releases must open](release-fixture.md)
+- [The rates of repair and scrubbing](repair-rates.md)
+- [Seeds with restores and recoveries](restore-seeds.md)
+- [Nodes that return, and copies of busy shards](returning-nodes.md)
+- [The space of a large rewrite](rewrite-space.md)
+- [Run files](run-files.md)
+- [Scattered reads and hot pages](scattered-reads.md)
+- [Shard repair](shard-repair.md)
+- [Shard storage: append and fold](shard-storage.md)
+- [Seeded simulation](simulation.md)
+- [Temporary files: a checksum for every block](spill-files.md)
+- [SQLite's call order, and commits with attached databases](sqlite-call-order.md)
+- [The commit point in the rollback modes](sqlite-commit-point.md)
+- [WAL mode](sqlite-wal.md)
+- [The storage engine of a node](storage-engine.md)
+- [A review of the stripe store, copies, hints and forks](stripe-review.md)
+- [The load of many takeovers](takeover-load.md)
+- [The third copy of a checkpoint](third-copy.md)
+- [Finding a slow tenant](top.md)
+- [Transport: threads and system calls on the commit path](transport.md)
+- [Continuing after a commit with an unknown outcome](unknown-outcome.md)
+- [Pins, snapshots and clones](versions.md)
+- [A third member that restarts](watermark.md)
+- [The write buffer, and the Large shapes end to end](write-buffer.md)
+- [Zones](zones.md)
+
+## Bugs
+
+- [Groups still wait after separate `abandon` commands](bug-abandon-commands-do-not-add-up.md)
+- [The wrong disk was given up or admitted after a loss](bug-awaited-disk-after-a-loss.md)
+- [One bad sector kept deleted rows in a node's log](bug-bad-sector-blocks-erasure.md)
+- [One bad sector kept a node from starting](bug-bad-sector-prevents-start.md)
+- [One bad sector in a table page filled a node's disk](bug-bad-table-sector-fills-disk.md)
+- [A broken commit log gave the code of a missing database](bug-broken-log-reported-as-missing.md)
+- [After a restore of all servers, another import was taken for the lost one](bug-bulk-load-position-omits-content.md)
+- [After a renewal, a process was busy against itself](bug-busy-against-itself-after-renewal.md)
+- [`db check` listed a database that repair was restoring](bug-check-ignores-hints.md)
+- [`db check` listed a name that was being cloned again](bug-check-lists-recreated-clone.md)
+- [`db check` listed nothing for a block that every replica had lost](bug-check-omits-bad-blocks.md)
+- [Reads after a large commit exceeded the memory budget](bug-chunk-reads-exceed-memory.md)
+- [A snapshot or clone beside a stopped replica had two copies](bug-clone-with-two-copies.md)
+- [A lost disk hides the commit of a cloned owner](bug-cloned-owner-and-lost-disk.md)
+- [A host that closed its descriptors after the load hung](bug-closed-descriptors-after-load.md)
+- [The first open hung without stdin, stdout or stderr](bug-closed-standard-stream-hangs.md)
+- [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
+- [Concurrent `cluster add-node` commands wrote the same node](bug-concurrent-commands-share-node-id.md)
+- [Connectors reported success without a stored commit](bug-connectors-drop-failed-commit.md)
+- [Python, Node.js 22 and the shell still hid failed commits](bug-connectors-still-hide-failed-commits.md)
+- [A VFS that copied a journal's name crashed the host](bug-copied-journal-name-crashes.md)
+- [The copy of a shrinking shard was incomplete](bug-copy-of-shrinking-shard-incomplete.md)
+- [One corrupt byte passed as the mark of an erased entry](bug-corrupt-byte-passes-as-erasure.md)
+- [A creation after a loss reused LSNs without the full search](bug-creation-after-loss-reuses-lsns.md)
+- [A database that was created after a lost delete lost all its commits](bug-creation-below-lost-delete.md)
+- [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
+- [A plain open evicted a live owner after a requester had died](bug-dead-requester-frees-lease.md)
+- [A deleted clone's own rows stayed in the files of its source](bug-deleted-clone-stays-in-relatives.md)
+- [A deleted database's rows stayed on the nodes if its name was used again](bug-deleted-rows-stay-after-name-reuse.md)
+- [A shortage of descriptors ended a node](bug-descriptor-shortage-ends-node.md)
+- [A disk from before an accepted loss replaced new commits](bug-disk-from-before-a-loss-returns.md)
+- [A rolling deploy left the new Django server failing every write](bug-django-keeps-failed-connections.md)
+- [An unfinished drain disabled the search for lost commits](bug-drain-disables-loss-search.md)
+- [The Go driver kept a lease after its last Close, and decoded URIs unlike SQLite](bug-driver-close-and-uri.md)
+- [Release 0.2.0 dropped the flag that protects a database after a loss](bug-earlier-release-drops-loss-flag.md)
+- [An early `node abandon` reported success, and the groups kept waiting](bug-early-abandon-ends-no-wait.md)
+- [A large commit succeeded with most rows on one disk](bug-early-chunks-lose-copies.md)
+- [An empty node that blank monitors have registered is a source](bug-empty-node-of-blank-monitors.md)
+- [`locking_mode=EXCLUSIVE` hid transactions from the VFS](bug-exclusive-mode-hides-transactions.md)
+- [An exit during an open hung or kept the lease, and a lack of descriptors aborted the host](bug-exit-during-open.md)
+- [A `COMMIT` that gave `SQLITE_FULL` or `SQLITE_NOMEM` was stored](bug-failed-commit-is-stored.md)
+- [A failed COMMIT beside FTS5 and R*Tree keeps the read lock](bug-failed-commit-keeps-read-lock.md)
+- [A failed commit kept its changes to in-memory and temporary tables](bug-failed-commit-keeps-temporary-changes.md)
+- [A contender whose open failed ended a live owner's connections](bug-failed-contender-evicts-owner.md)
+- [A failed handover disabled the owner's `takeover=1`](bug-failed-handover-counts-as-loss.md)
+- [A failed read was taken for bad content](bug-failed-read-taken-for-bad-content.md)
+- [After a failed `RELEASE`, later writes succeeded without a commit](bug-failed-release-leaves-transaction-open.md)
+- [A fenced `db delete --with-snapshots` destroyed later snapshots](bug-fenced-delete-destroys-snapshots.md)
+- [A first commit was taken for a purge](bug-first-commit-taken-for-purge.md)
+- [After the upgrade, one stopped node failed the opens in a cluster with an earlier loss](bug-first-open-after-loss-needs-every-node.md)
+- [A node accepted another cluster's data directory](bug-foreign-data-directory.md)
+- [A forked child cannot open a database under an address space limit](bug-forked-child-exceeds-address-limit.md)
+- [Full disks had no way out](bug-full-disks-have-no-way-out.md)
+- [The Go driver's `QueryRow` reported success for a failed commit](bug-go-query-hides-failed-commit.md)
+- [An open that was handed over named an outage as its cause](bug-handover-during-open-names-outage.md)
+- [A handover failed a transaction that had already read](bug-handover-misses-starting-transaction.md)
+- [The status was healthy with a monitor outside the quorum](bug-healthy-with-isolated-monitor.md)
+- [`healthy` with a damaged replica after a restart](bug-healthy-with-unverified-blocks.md)
+- [The extension aborted its host, kept it alive, or refused a child's opens](bug-host-aborts-or-never-exits.md)
+- [The loss of one host during a drain stopped groups](bug-host-loss-during-a-swap.md)
+- [The loss of one host while groups changed their size lost commits](bug-host-loss-while-groups-resize.md)
+- [An idle process never found the cluster again](bug-idle-process-loses-the-cluster.md)
+- [An import or export checked the wrong thing](bug-import-and-export-check-the-wrong-thing.md)
+- [A directory import silently omitted a linked subdirectory](bug-import-skips-linked-directory.md)
+- [The shell's `.dump` exited with 0 after an outage](bug-incomplete-dump-succeeds.md)
+- [An interrupted query made an attached reader miss commits](bug-interrupted-reader-is-stale.md)
+- [Each open of a journal searched all open files](bug-journal-open-searches-all-files.md)
+- [picket_last_error() called the wrong copy of SQLite](bug-last-error-calls-wrong-sqlite.md)
+- [The routing recipe named another database's owner](bug-last-error-of-another-thread.md)
+- [Leaving WAL mode beside another connection corrupted the database](bug-leaving-wal-mode-corrupts.md)
+- [The conversion of `locking_mode=EXCLUSIVE` failed or changed other databases](bug-locking-mode-conversion-fails.md)
+- [The test of a killed import failed now and then](bug-lost-import-under-healthy.md)
+- [A monitor accepted another cluster's directory if `cluster_id` was missing](bug-monitor-directory-without-cluster-id.md)
+- [A monitor that returned after the others had started empty crashed the leader](bug-monitor-of-earlier-formation.md)
+- [A monitor that lost power just after it had caught up kept its old store](bug-monitor-skips-received-snapshot.md)
+- [Three forms of `node:sqlite` still reported success for a failed commit](bug-node-closes-hide-failed-commits.md)
+- [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
+- [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
+- [After a failed delete, an open database was called missing](bug-open-database-called-missing.md)
+- [A Go open reported its ended context as an outage](bug-open-hides-context-error.md)
+- [An open ignored its lock_timeout or its context](bug-open-ignores-its-timeout.md)
+- [A Go open ignored its context during the last close](bug-open-waits-for-last-close.md)
+- [An open waits for its own grant after a restart of all nodes](bug-open-waits-for-own-grant.md)
+- [`node:sqlite` and APSW reported success for a failed commit](bug-other-connectors-hide-failed-commits.md)
+- [An outage of about 11 s split a transaction, and no call failed](bug-outage-splits-transaction.md)
+- [The first use of SQLite's pager had faults of its own](bug-pager-access-regressions.md)
+- [One bad sector and a large commit stopped a node's shard store](bug-patch-waits-for-fold.md)
+- [An owner or a reader continued a history that a restore of all servers had lost](bug-process-continues-lost-history.md)
+- [A running process kept its newer map after a restore of all servers](bug-process-keeps-map-after-restore.md)
+- [Python reported success for a commit that another statement deferred](bug-python-defers-commits.md)
+- [Python's wrappers fetched from another thread's cursor](bug-python-fetches-another-threads-cursor.md)
+- [Python's `commit()` raised for a stored transaction after `blobopen()`](bug-python-raises-after-repeated-blob-open.md)
+- [Python raised `SQLITE_IOERR` for a write that was stored](bug-python-raises-for-restarted-write.md)
+- [Python's wrappers crashed an embedding program, and missed failed commits](bug-python-wrappers-crash-and-gaps.md)
+- [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
+- [One dead node or one stalled disk failed reads without a lease](bug-reader-fails-beside-one-faulty-node.md)
+- [A reader did not notice that its name had other content](bug-reader-misses-other-content.md)
+- [A read before a retry missed a commit that was then kept](bug-reader-skips-settlement.md)
+- [After an outage, an owner had no `owner_address`](bug-reader-takes-lease-without-address.md)
+- [An idle reader with `immutable=1` or `nolock=1` kept its pins](bug-reader-without-locks-keeps-pins.md)
+- [Readers and exports failed at limits that no document had](bug-readers-fail-at-hidden-limits.md)
+- [Two recovery commands failed when they were needed](bug-recovery-commands-fail.md)
+- [A refused delete had deleted a database with a broken log](bug-refused-delete-of-broken-log.md)
+- [A refused transaction over several databases was stored by half](bug-refused-transaction-is-stored.md)
+- [A renamed shell continued after a failed `.open`](bug-renamed-shell-continues.md)
+- [Repair copied unchanged blocks, and stored them again for each snapshot](bug-repair-copies-unchanged-blocks.md)
+- [Repair overwrote the last intact block](bug-repair-overwrote-last-intact-block.md)
+- [A replaced node's old process kept voting](bug-replaced-process-keeps-voting.md)
+- [A quick second restart or a delayed heartbeat stopped every group](bug-restart-voids-watermark.md)
+- [`restore-map` took the map of a node that had missed a restore](bug-restore-map-takes-lost-history.md)
+- [Restored disks hid commits](bug-restored-disks-hide-commits.md)
+- [A retired node that booted again made intact databases refuse every open](bug-retired-node-returns.md)
+- [Retiring a node discarded the last copy of acknowledged commits](bug-retirement-discards-last-copy.md)
+- [A node that had missed a restore replaced later commits](bug-returning-node-overrides-restored-cluster.md)
+- [`revoke` succeeded, and a key still worked](bug-revoked-key-still-works.md)
+- [The rollback hook deadlocked Python, and raised its exception in unrelated code](bug-rollback-hook-deadlocks-python.md)
+- [A running majority does not vote](bug-running-majority-does-not-vote.md)
+- [Scenario tests failed with other seeds](bug-scenarios-depend-on-seed.md)
+- [sqlite3_serialize succeeded with a corrupt image, or crashed the host](bug-serialize-returns-corrupt-image.md)
+- [The settlement test could admit a failed commit's record](bug-settlement-test-admits-late-record.md)
+- [With a shared cache, a snapshot URI opened the live database](bug-shared-cache-ignores-uri.md)
+- [The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read](bug-shell-commands-ignore-failed-reads.md)
+- [The shell discarded writes after a blocked `.import`, and exited with 0](bug-shell-discards-writes-after-import.md)
+- [One silent source stalled a catch-up](bug-silent-source-stalls-catch-up.md)
+- [An owner with slow replies never handed over](bug-slow-owner-never-hands-over.md)
+- [A patched bad sector still stopped a node's shard store](bug-small-patch-blocks-fold.md)
+- [A snapshot that was created beside a delete outlived its database](bug-snapshot-outlives-delete.md)
+- [Nodes from a sparse copy exited on full disks](bug-sparse-copy-loses-reserve.md)
+- [A shard file from a node's earlier disk passed as current](bug-stale-shard-file-from-earlier-disk.md)
+- [Nodes with stalled disks were never replaced](bug-stalled-disks-are-never-replaced.md)
+- [The status said `degraded` while opens failed](bug-status-counts-unregistered-replicas.md)
+- [A new member that lost its disk lost acknowledged commits](bug-successor-loses-its-disk.md)
+- [`takeover=1` had no effect with `lock_timeout=0`](bug-takeover-ignored-without-lock-timeout.md)
+- [Exports, clones and snapshots contained rows that `secure_delete` had deleted](bug-truncated-pages-keep-deleted-rows.md)
+- [One tenant's requests crashed the nodes, or stopped other tenants for good](bug-unchecked-request-fields.md)
+- [One unreadable chunk made a chunk log grow without limit](bug-unreadable-chunk-blocks-compaction.md)
+- [One unreadable record blocked a takeover](bug-unreadable-record-blocks-takeover.md)
+- [A monitor that could not serve the nodes kept the leadership](bug-unusable-leader-keeps-leading.md)
+- [Databases were used as if an accepted loss had not happened](bug-use-after-accepted-loss.md)
+- [Two faults that fixes of the watermark introduced](bug-watermark-outlives-its-use.md)
+- [Tests that checked less than they once did](bug-weakened-tests.md)
