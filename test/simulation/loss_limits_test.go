@@ -6,10 +6,20 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/monitor/monitortest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
+
+func (s *scenario) reuseLostLSNs(owner *volume.Volume) {
+	for value := range byte(40) {
+		transaction := owner.Begin()
+		_, err := transaction.WriteAt([]byte{value}, blockSize)
+		s.requireSuccess("write", err)
+		s.requireSuccess("commit", transaction.Commit())
+	}
+}
 
 // commitPastLostLSNs writes N to the first block, and then reuses all lost LSNs for the second block.
 func (s *scenario) commitPastLostLSNs() {
@@ -17,12 +27,7 @@ func (s *scenario) commitPastLostLSNs() {
 	databases := s.startOperator()
 	defer databases.Close()
 	owner := s.requireOpen(databases, s.model.name)
-	for value := range byte(40) {
-		transaction := owner.Begin()
-		_, err := transaction.WriteAt([]byte{value}, blockSize)
-		s.requireSuccess("write", err)
-		s.requireSuccess("commit", transaction.Commit())
-	}
+	s.reuseLostLSNs(owner)
 	s.requireSuccess("close", owner.Close(s.ctx))
 	time.Sleep(witnessDelay)
 }

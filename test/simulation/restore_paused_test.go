@@ -273,3 +273,20 @@ func TestMapIsRestoredBesideOlderDisksOfItsHistory(t *testing.T) {
 		s.requireSuccess("check the map", s.checkRestoreMap("B"))
 	})
 }
+
+// Both histories register the process of A, and the new log covers A's shard version. Only the history on the connection shows that A's blocks are lost ones.
+func TestClientIgnoresReplicaOfAnotherHistory(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		resume := s.restoreServersWhilePaused('A', "", 0)
+		s.blockCheckpoints()
+		databases := s.startOperator()
+		defer databases.Close()
+		owner := s.requireOpen(databases, s.model.name)
+		s.reuseLostLSNs(owner)
+		_ = owner.Close(s.ctx) // Its checkpoint is blocked.
+		s.cutPower(nil)
+		resume()
+		s.blockMessages(selectTypes("BCDE", &wire.ReadPinnedBlocks{}))
+		s.requireEqual("a reader returns the lost value", s.checkValueIn(databases, 'L') == nil, false)
+	})
+}

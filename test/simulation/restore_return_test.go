@@ -353,7 +353,10 @@ func listReturningNodeMutations() []mutation {
 		{"refusal of a node that has missed a restore", harness.Patch{
 			Path: "internal/monitor/history.go", Function: "checkPosition", Statement: "return nil",
 		}, "TestNodeThatMissedARestoreIsRefused", "conflicts with the monitors"},
-		{"history of a request and its reply", harness.Patch{
+		{"history of a client's request", harness.Patch{
+			Path: "internal/client/cluster/request.go", Function: "SendRequest", Statement: "view.endpoints[node-1].History = nil",
+		}, "TestClientIgnoresReplicaOfAnotherHistory", "returns the lost value"},
+		{"conflict between the histories of two nodes", harness.Patch{
 			Path: "internal/protocol/placement/history.go", Function: "MergeHistory", Statement: "if !other.CoversPosition(h.GetPosition()) { return h, nil }",
 		}, "TestPausedNodeAnswersNoClientAfterARestore", "have replaced this process"},
 	}

@@ -101,3 +101,30 @@ func listHistoryRuleMutations() []mutation {
 		}, "TestEmptyNodeOfBlankMonitorsIsNoSource", "conflicts with the monitors"},
 	}
 }
+
+// A backup stores the reader's history with the content that it reads.
+func TestRuleReaderKeepsTheHistoryOfItsTransaction(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		restoreServers := s.copyServers(memberLetters)
+		s.cutPower(nil)()
+		time.Sleep(witnessDelay)
+		databases := s.startOperator()
+		defer databases.Close()
+		reader, err := databases.client.OpenReader(s.ctx, s.model.name)
+		s.requireSuccess("open a reader", err)
+		defer reader.ReleasePins()
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin a read", err)
+		position := reader.GetHistory().GetPosition()
+		restoreServers()
+		s.requireSuccess("change of history", s.waitUntil(func() error {
+			return checkEqual(databases.client.GetHistory().CoversPosition(position), false)
+		}))
+		s.requireEqual("the transaction keeps its history", reader.GetHistory().CoversPosition(position), true)
+		reader.EndRead()
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin the next read", err)
+		s.requireEqual("the next transaction has the lost history", reader.GetHistory().CoversPosition(position), false)
+	})
+}

@@ -23,6 +23,8 @@ type Reader struct {
 	pinnedLog
 	// lossBase is the map with which discardLostLog compares, or nil.
 	lossBase *placement.Map
+	// tracker has the history in which the latest BeginRead has succeeded.
+	tracker atomic.Pointer[placement.HistoryTracker]
 }
 
 // OpenReader returns a reader of an existing database.
@@ -66,6 +68,7 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 		err := start.runAttempt(ctx, view)
 		if err == nil {
 			r.startProof(view.Map)
+			r.tracker.Store(view.Tracker)
 			err = checkLegacyLoss(view.Map, r.name, new(r.getLog()))
 		}
 		// The attempt may use a later view.

@@ -134,7 +134,7 @@ func (s BlockScanner) GetPosition() wire.Position {
 	return head
 }
 
-// GetHistory returns the latest one that the process knows.
+// GetHistory returns the history of the commits that the scanner reads.
 func (s BlockScanner) GetHistory() *placement.History {
 	return s.follower.GetHistory()
 }
