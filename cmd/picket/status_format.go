@@ -158,10 +158,12 @@ func formatMonitors(monitors []status.Monitor) string {
 		if monitor.IsLeader {
 			leader = "leader " + monitor.Address
 		}
-		if monitor.IsMapObsolete {
+		if len(monitor.ConflictingNodes) > 0 {
 			problems += fmt.Sprintf("; the map is frozen, because the history of %s conflicts with that of the monitors. "+
 				"If the monitors have lost data or were restored, run `picket monitor restore-map`. "+
 				"To discard that history instead, start those nodes on empty directories", placement.JoinNodeNames(monitor.ConflictingNodes))
+		} else if monitor.IsMapObsolete {
+			problems += "; the nodes hold a newer map, see `picket monitor restore-map --help`"
 		}
 	}
 	return fmt.Sprintf("%d of %d up, %s%s", upCount, len(monitors), leader, problems)

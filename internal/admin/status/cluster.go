@@ -120,7 +120,7 @@ type Monitor struct {
 	LacksQuorum bool `json:"lacks_quorum,omitempty"`
 	// MapVersion is known for the leader only.
 	MapVersion uint64 `json:"map_version,omitempty"`
-	// IsMapObsolete says that the leader does not change the map, because of ConflictingNodes.
+	// IsMapObsolete says that the nodes hold a newer map than the leader, or that there are ConflictingNodes.
 	IsMapObsolete bool `json:"is_map_obsolete,omitempty"`
 	// ConflictingNodes lists the running nodes whose disks are of another history than the leader.
 	ConflictingNodes []placement.NodeID `json:"conflicting_nodes,omitempty"`

@@ -46,7 +46,10 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 	m = collector.advanceMap(ctx, m)
 	for index, monitor := range monitors {
 		if monitor.IsLeader && monitor.MapVersion < m.Version {
-			monitors[index] = collector.queryLaggingLeader(ctx, monitorEndpoints[index])
+			// It may have answered before it published m. If it is still behind, it is deposed, or has lost data and has had no heartbeat since.
+			monitor = collector.queryMonitor(ctx, monitorEndpoints[index])
+			monitor.IsMapObsolete = monitor.IsMapObsolete || monitor.IsLeader && monitor.MapVersion < m.Version
+			monitors[index] = monitor
 		}
 	}
 	cluster := Evaluate(m, collector.reports, collector.audit)
@@ -147,19 +150,6 @@ func (c *collector) recordMapVersion(endpoint transport.Endpoint, version uint64
 	if version > c.newestVersion {
 		c.newestVersion, c.newestEndpoint = version, endpoint
 	}
-}
-
-// queryLaggingLeader asks a leader again, since it may have answered before it published the nodes' map. One that is still
-// behind a node's report has lost data. It learns that only from that node's next heartbeat, and must not count as healthy until then.
-func (c *collector) queryLaggingLeader(ctx context.Context, endpoint transport.Endpoint) Monitor {
-	monitor := c.queryMonitor(ctx, endpoint)
-	for node, report := range c.reports {
-		if monitor.IsLeader && report.MapVersion > monitor.MapVersion && !slices.Contains(monitor.ConflictingNodes, node) {
-			monitor.IsMapObsolete, monitor.ConflictingNodes = true, append(monitor.ConflictingNodes, node)
-		}
-	}
-	slices.Sort(monitor.ConflictingNodes)
-	return monitor
 }
 
 func (c *collector) queryMonitor(ctx context.Context, endpoint transport.Endpoint) Monitor {
