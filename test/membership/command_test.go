@@ -149,7 +149,7 @@ func TestInitializedFilesRunOnSeparateMachines(t *testing.T) {
 	describeServer := func(host int) string { return fmt.Sprintf("%s%d:%d,rack=rack-%[2]d", subnet, host, port) }
 	nodeList := filepath.Join(t.TempDir(), "nodes.txt")
 	require.NoError(t, os.WriteFile(nodeList, []byte("# comment\n"+describeServer(2)+"\n\n"+describeServer(3)+"\n"), 0o644))
-	mustRunPicket(t, "cluster", "init", "--dir", directory, "--node", describeServer(1), "--node", "@"+nodeList, "--monitor", describeServer(9))
+	mustRunPicket(t, "cluster", "init", "--dir", directory, "--groups", "96", "--node", describeServer(1), "--node", "@"+nodeList, "--monitor", describeServer(9))
 	mustRunPicket(t, "cluster", "add-node", "--dir", directory, describeServer(4))
 	mustRunPicket(t, "cluster", "add-client", "--dir", directory, "billing", "--prefix", "billing/")
 	mustRunPicket(t, "cluster", "renew", "--dir", directory, "billing")
@@ -224,4 +224,13 @@ func TestMetricsServeTheAlertRulesAndHealthFollowsTheQuorum(t *testing.T) {
 	if _, err := fetchPage(nodeAddress, "/health"); !strings.Contains(fmt.Sprint(err), "does not vote") {
 		t.Errorf("the health check of a waiting node gave %v", err)
 	}
+}
+
+func TestSmallClusterHasGroupsFor120Nodes(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	mustRunPicket(t, "cluster", "init", "--dir", directory, "--node", "a", "--node", "b", "--node", "c", "--monitor", "a")
+	monitor, err := config.Load[config.Monitor](filepath.Join(directory, "monitor-0.json"))
+	require.NoError(t, err)
+	require.EqualValues(t, 32*120, monitor.InitialMap.GroupCount)
 }
