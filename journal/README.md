@@ -23,6 +23,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Frames, and what they leave of a commit's cost](commit-stream.md)
 - [Contradictions between the documents](contradictions.md)
 - [Copies in deltas](copy-operation.md)
+- [What history positions and the new VFS cost](cost-of-histories-and-engine.md)
 - [What the fixes of release 0.2.1 cost on the commit and read paths](cost-of-the-fixes.md)
 - [Deleted names](deleted-names.md)
 - [Byte-range deltas, whole blocks and compression](delta-encoding.md)

@@ -36,6 +36,7 @@ A small model, which is not in this repository, had compared variants of the las
 | A connection carries all unsent timelines | It carries the last eight, and a process that is further behind needs a map update | The same encoding must fit in a file name |
 | Frozen monitors still run a recovery | They refuse that too | The operator stops the conflicting node first, so one rule covers every change |
 | A client changes its history when it meets another | It does so once most active nodes run in that one | One stray node or empty monitors must end no lease |
+| A process that has written nothing joins another history | It restarts itself first | Its memory holds the earlier history's map |
 
 ## Failures
 
@@ -47,6 +48,7 @@ A small model, which is not in this repository, had compared variants of the las
 ## Costs
 
 - A commit has no new field, round trip or flush. The first write after a tick adds one entry to the commit log.
+- Under load, each node renames its position file and flushes its directory about once a second. A flush of its shards can wait for that.
 - Monitors that are restored by even a few seconds conflict with the nodes, and need `restore-map`. Release 0.2.1 sometimes recovered from that unattended.
 - The product was expected to shrink, and did not. The main commit removed about 900 lines and added 1,400.
 

@@ -1,8 +1,4 @@
-// Package diskhistory decides what a storage node's data directory may be trusted with. It answers three questions:
-//
-//   - Is it this node's directory? See Identity.
-//   - Is its content of the monitors' history? See Tracker.
-//   - Does it have all that the node has written in that history? See AgeCheck, Witness and Watermarks.
+// Package diskhistory decides whether the content of a storage node's data directory is of the monitors' history; see Tracker.
 package diskhistory
 
 import (

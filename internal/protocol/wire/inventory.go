@@ -100,7 +100,7 @@ type LogSummary struct {
 	// Ranges holds the intact records in ascending order.
 	Ranges                      []RecordRange
 	IntactChunks, CorruptChunks []ChunkID
-	// Last is the position at LastLSN. It is zero from a node of release 0.2.0.
+	// Last is the position at LastLSN.
 	Last Position
 	// RequiredLSN is that of LockState.
 	RequiredLSN uint64
