@@ -49,7 +49,10 @@ func getShardRank(state *wire.ShardState) uint64 { return max(state.Epoch, state
 func isObsoleteAt(home *wire.LockState, shard *wire.ShardState) bool {
 	// The owner that changes the origin has fenced the former shards, but needs that fence no longer.
 	isOfOtherOrigin := home.Checkpoint.GetShardName(home.Name) != shard.Name
-	isUnused := isOfOtherOrigin || home.Checkpoint.GetShardVersion(shard.Shard) == 0
+	version := home.Checkpoint.GetShardVersion(shard.Shard)
+	// The replicas may have dropped the shard that the deletion has emptied, so no copy would replace this one.
+	hasMissedDeletion := !home.Checkpoint.Exists && shard.MaxWrittenLSN < version
+	isUnused := isOfOtherOrigin || version == 0 || hasMissedDeletion
 	isOlder := shard.MaxWrittenLSN > 0 && shard.MaxWrittenLSN < home.Checkpoint.LSN &&
 		(shard.Epoch < home.Lock.Epoch || isOfOtherOrigin && shard.Epoch == home.Lock.Epoch)
 	return home.DeniesRank(getShardRank(shard)) || isUnused && isOlder
