@@ -33,6 +33,9 @@ const (
 	OpenRandom
 	// OpenUncached makes reads add nothing to the page cache, from Linux 6.14 on and if the file system can.
 	OpenUncached
+	// OpenUnbuffered bypasses the page cache if the file system can. Unlike with OpenDirect, a write needs a Sync.
+	// The offset, size and memory of all I/O must be aligned to the sector size. A read may extend beyond the end of the file.
+	OpenUnbuffered
 )
 
 // FileSystem is one directory tree. Paths are relative to its root. A missing

@@ -86,12 +86,15 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	if flags&OpenDirect != 0 {
 		mode |= unix.O_DIRECT | unix.O_DSYNC
 	}
+	if flags&OpenUnbuffered != 0 {
+		mode |= unix.O_DIRECT
+	}
 	var descriptor int
 	open := func() (err error) {
 		descriptor, err = openDescriptor(d.resolvePath(path), mode)
 		if errors.Is(err, unix.EINVAL) {
 			// The file system has no direct I/O. O_DSYNC alone is as durable.
-			if descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT); err == nil {
+			if descriptor, err = openDescriptor(d.resolvePath(path), mode&^unix.O_DIRECT); err == nil && flags&OpenDirect != 0 {
 				// A write that failed in an earlier process can leave clean pages in the cache that the disk does not have.
 				_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) // It is only a hint.
 			}

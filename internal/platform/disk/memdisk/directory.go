@@ -60,7 +60,7 @@ func (f *FileSystem) unlinkLocked(node *inode) {
 
 // OpenFile implements disk.FileSystem.
 func (f *FileSystem) OpenFile(filePath string, flags disk.OpenFlags) (disk.File, error) {
-	opened := &file{fileSystem: f, path: filePath, isDirect: flags&disk.OpenDirect != 0}
+	opened := &file{fileSystem: f, path: filePath, isDirect: flags&disk.OpenDirect != 0, isUnbuffered: flags&(disk.OpenDirect|disk.OpenUnbuffered) != 0}
 	err := f.runOperation(OperationOpen, filePath, func() error {
 		parent, node, err := f.findFileLocked(filePath)
 		if err != nil || node == nil && flags&disk.OpenCreate == 0 {

@@ -13,6 +13,8 @@ type file struct {
 	fileSystem *FileSystem
 	path       string
 	isDirect   bool
+	// isUnbuffered requires aligned I/O.
+	isUnbuffered bool
 	// node is nil after Close. The mutex of fileSystem guards it.
 	node *inode
 }
@@ -30,7 +32,7 @@ func (f *file) runOperation(kind OperationKind, apply func(node *inode) error) e
 func (f *file) checkRange(buffer []byte, offset int64) error {
 	address := uintptr(unsafe.Pointer(unsafe.SliceData(buffer)))
 	isAligned := len(buffer) == 0 || (address|uintptr(len(buffer))|uintptr(offset))%uintptr(f.fileSystem.sectorSize) == 0
-	if offset < 0 || f.isDirect && !isAligned {
+	if offset < 0 || f.isUnbuffered && !isAligned {
 		return fmt.Errorf("%w: %d bytes at offset %d and address %#x", syscall.EINVAL, len(buffer), offset, address)
 	}
 	return nil
