@@ -38,6 +38,8 @@ type poller struct {
 	epoll     *epoll
 	done      chan struct{}
 	isStopped atomic.Bool
+	// reactor is nil until a request needs it. Only the poller's goroutine accesses it.
+	reactor Reactor
 
 	mutex   sync.Mutex
 	streams map[int32]*stream
@@ -62,6 +64,7 @@ func startPoller(options pollerOptions) (*poller, error) {
 
 func (p *poller) runLoop() {
 	defer close(p.done)
+	defer p.closeReactor()
 	for !p.isStopped.Load() {
 		events, err := p.awaitEvents()
 		if err != nil {
@@ -71,6 +74,7 @@ func (p *poller) runLoop() {
 		}
 		p.handleEvents(events)
 		p.serveBatch()
+		p.pollReactor()
 	}
 }
 

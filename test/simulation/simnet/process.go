@@ -206,6 +206,7 @@ func (c *call) deliverRequest() {
 	if isQueued {
 		r.FlushReplies()
 	}
+	r.runReactor()
 }
 
 // responder answers one delivery of a call.
@@ -217,6 +218,9 @@ type responder struct {
 	queued     atomic.Pointer[[]byte]
 	// history is the server's announcement. It is set before queued.
 	history *placement.History
+	// reactor is nil unless the handler has called GetReactor.
+	reactor       transport.Reactor
+	reactorSignal chan struct{}
 }
 
 func (r *responder) QueueReply(reply *wire.Reply) {
