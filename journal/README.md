@@ -126,6 +126,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A deleted database's rows stayed on the nodes if its name was used again](bug-deleted-rows-stay-after-name-reuse.md)
 - [A shortage of descriptors ended a node](bug-descriptor-shortage-ends-node.md)
 - [A disk from before an accepted loss replaced new commits](bug-disk-from-before-a-loss-returns.md)
+- [A part of a directory from before a recovery](bug-partly-restored-directory.md)
 - [A rolling deploy left the new Django server failing every write](bug-django-keeps-failed-connections.md)
 - [An unfinished drain disabled the search for lost commits](bug-drain-disables-loss-search.md)
 - [The Go driver kept a lease after its last Close, and decoded URIs unlike SQLite](bug-driver-close-and-uri.md)

@@ -154,7 +154,8 @@ func Start(options Options) (*Node, error) {
 	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
 		return nil, err
 	}
-	history, err := diskhistory.OpenTracker(options.FileSystem)
+	bootID := rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1
+	history, err := diskhistory.OpenTracker(options.FileSystem, bootID)
 	if err != nil {
 		return nil, err
 	}
@@ -168,7 +169,7 @@ func Start(options Options) (*Node, error) {
 	}
 	n := &Node{
 		options: options, locks: locks, history: history, stalls: stalls, startTime: time.Now(),
-		bootID:           rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1,
+		bootID:           bootID,
 		diskCheck:        diskCheck{incarnationLock: make(chan struct{}, 1)},
 		witness:          witness{saveRequest: make(chan struct{}, 1)},
 		mapBackupRequest: make(chan struct{}, 1),

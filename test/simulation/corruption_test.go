@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
@@ -234,7 +233,7 @@ func (s *scenario) corruptLastCopy(writeShards func(owner *session)) (version ui
 func (s *scenario) zeroShardFiles(letter rune) {
 	s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) {
 		for _, path := range fileSystem.ListFiles() {
-			if strings.HasPrefix(path, "shards/files/") {
+			if isShardFile(path) {
 				s.checkSuccess("zero "+path, zeroAfterHeader(fileSystem, path))
 			}
 		}

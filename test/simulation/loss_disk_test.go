@@ -58,14 +58,19 @@ func (s *scenario) commitBeforeLoss(members string) (newerDisk *memdisk.FileSyst
 	return newerDisk, restoreDisks
 }
 
-func TestDiskFromBeforeALossIsRefused(t *testing.T) {
-	for name, acceptLoss := range map[string]func(s *scenario, restoreDisks func()){
+// listLossCommands returns the two ways in which an operator gives up the commits of commitBeforeLoss.
+func listLossCommands() map[string]func(s *scenario, restoreDisks func()) {
+	return map[string]func(s *scenario, restoreDisks func()){
 		"accepted snapshot": func(s *scenario, restoreDisks func()) { s.acceptRestoredDisks(memberLetters, restoreDisks) },
 		"abandoned disk": func(s *scenario, _ func()) {
 			s.observer.forgetHistory()
 			s.abandonDisks(memberLetters)
 		},
-	} {
+	}
+}
+
+func TestDiskFromBeforeALossIsRefused(t *testing.T) {
+	for name, acceptLoss := range listLossCommands() {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				holder := s.getMember('A')

@@ -2,24 +2,33 @@ package simulation
 
 import (
 	"errors"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-// replaceShardDirectory gives destination the files that source has under shards/.
-func (s *scenario) replaceShardDirectory(destination, source *memdisk.FileSystem) {
+func isShardFile(path string) bool {
+	return strings.HasPrefix(path, "shards/files/") && !diskhistory.IsStoreMarker(path)
+}
+
+// restoreFiles replaces the files of destination that isRestored selects with those of source.
+func (s *scenario) restoreFiles(destination, source *memdisk.FileSystem, isRestored func(path string) bool) {
 	for _, path := range destination.ListFiles() {
-		if strings.HasPrefix(path, "shards/") {
+		if isRestored(path) {
 			s.requireSuccess("remove "+path, destination.RemoveFile(path))
 		}
 	}
 	for _, path := range source.ListFiles() {
-		if !strings.HasPrefix(path, "shards/") {
+		directory := filepath.Dir(path)
+		s.requireEqual(directory+" has a marker", directory == "." || slices.Contains(diskhistory.ListStoreDirectories(), directory), true)
+		if !isRestored(path) {
 			continue
 		}
 		original, err := source.OpenFile(path, 0)
@@ -36,24 +45,33 @@ func (s *scenario) replaceShardDirectory(destination, source *memdisk.FileSystem
 	}
 }
 
-// The position file of A has the recovery's ID, and its shards have the lost commits.
-func TestKnownBugShardDirectoryFromBeforeALossReturns(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		holder := s.getMember('A')
-		lostDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
-		s.acceptRestoredDisks(memberLetters, restoreDisks)
-		s.waitForHealth(status.Healthy)
-		s.commitInNewProcess("N")
-		s.requireSuccess("value before the partial restore", s.checkValueOnA())
+// One part of A's directory has passed the recovery, and the other has the lost commits.
+func TestPartOfADirectoryFromBeforeALossIsRefused(t *testing.T) {
+	for name, acceptLoss := range listLossCommands() {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				holder := s.getMember('A')
+				lostDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
+				acceptLoss(s, restoreDisks)
+				s.waitForHealth(status.Healthy)
+				s.commitInNewProcess("N")
+				s.requireSuccess("value before the partial restore", s.checkValueOnA())
 
-		holder.cutPower()
-		mixedDisk, _ := holder.snapshotDisk()
-		s.replaceShardDirectory(mixedDisk, lostDisk)
-		holder.replaceDisk(mixedDisk)
-		s.countRefusedStarts(holder)
-		knownbug.ExpectFailure(t, "a partly restored directory returns lost commits", s.checkValueOnA())
+				holder.cutPower()
+				currentDisk, _ := holder.snapshotDisk()
+				for _, pattern := range []string{"^shards/", "^locks/", "^[^l]"} {
+					mixedDisk := currentDisk.Clone()
+					s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile(pattern).MatchString)
+					holder.replaceDisk(mixedDisk)
+					refusalCount := s.countRefusedStarts(holder)
+					s.requireSuccess("value after the restore of "+pattern, s.checkValueOnA())
+					s.requireEqual("the node refuses the restore of "+pattern, refusalCount > 10, true)
+				}
 
-		s.restartOnEmptyDisks("A")
-		s.waitForHealth(status.Healthy)
-	})
+				holder.replaceDisk(currentDisk)
+				s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
+				s.waitForHealth(status.Healthy)
+			})
+		})
+	}
 }

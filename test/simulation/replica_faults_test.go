@@ -68,7 +68,7 @@ func (c *cluster) halveShardFiles(host *nodeHost) {
 		host.diskVersion++
 		stopped.SetFaultHook(nil)
 		for _, path := range stopped.ListFiles() {
-			if strings.HasPrefix(path, "shards/files/") {
+			if isShardFile(path) {
 				c.checkSuccess("halve "+path, halveFile(stopped, path))
 			}
 		}

@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -81,7 +80,7 @@ func TestRepairOfTruncatedSharedFileStoresOneCopy(t *testing.T) {
 		s.getMember('A').stopProcess(func(previous *memdisk.FileSystem) *memdisk.FileSystem {
 			stopped := previous.Kill()
 			for _, path := range stopped.ListFiles() {
-				if strings.HasPrefix(path, "shards/files/") {
+				if isShardFile(path) {
 					file, err := stopped.OpenFile(path, 0)
 					s.requireSuccess("open "+path, err)
 					size, err := file.GetSize()

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
@@ -22,7 +21,7 @@ func (s *scenario) createFoldedStripes() *session {
 // corruptLastBlocks flips a bit in the last block of each shard file.
 func (s *scenario) corruptLastBlocks(fileSystem *memdisk.FileSystem) {
 	for _, path := range fileSystem.ListFiles() {
-		if strings.HasPrefix(path, "shards/files/") {
+		if isShardFile(path) {
 			file, err := fileSystem.OpenFile(path, 0)
 			s.requireSuccess("open "+path, err)
 			size, err := file.GetSize()

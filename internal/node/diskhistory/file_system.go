@@ -1,6 +1,10 @@
 package diskhistory
 
-import "github.com/pumice-fleetworks/picket/internal/platform/disk"
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+)
 
 // GuardWrites returns the tracker's file system, with a StorePosition before everything that makes a write durable.
 // It is for the stores other than the commit log, which has the position in its own flush.
@@ -17,6 +21,12 @@ func (f *guardedFileSystem) OpenFile(path string, flags disk.OpenFlags) (disk.Fi
 		return nil, err
 	}
 	return &guardedFile{file, f.tracker, flags&disk.OpenDirect != 0}, nil
+}
+
+// ListDirectory omits the markers, because a store deletes the files that it does not know.
+func (f *guardedFileSystem) ListDirectory(path string) ([]string, error) {
+	names, err := f.FileSystem.ListDirectory(path)
+	return slices.DeleteFunc(names, IsStoreMarker), err
 }
 
 type guardedFile struct {

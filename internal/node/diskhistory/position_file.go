@@ -1,10 +1,8 @@
 package diskhistory
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -51,7 +49,8 @@ func parseFileName(name string) (*storedPosition, error) {
 }
 
 // OpenTracker returns a tracker in the state Unverified. It must precede the creation of any store in fileSystem.
-func OpenTracker(fileSystem disk.FileSystem) (*Tracker, error) {
+// randomID, which must not be 0, becomes the recovery ID of an empty directory, so that no store of an earlier disk has that ID.
+func OpenTracker(fileSystem disk.FileSystem, randomID uint64) (*Tracker, error) {
 	t := &Tracker{fileSystem: fileSystem, written: make(chan struct{}), storeRequest: make(chan struct{}, 1), storeLock: make(chan struct{}, 1)}
 	names, err := fileSystem.ListDirectory(".")
 	if err != nil {
@@ -72,9 +71,17 @@ func OpenTracker(fileSystem disk.FileSystem) (*Tracker, error) {
 	if t.stored.Store(stored); t.fileName == "" && slices.ContainsFunc(names, IsNodeData) {
 		stored.history.Tick = placement.InitialVersion // An earlier release has written the directory, on timeline 0.
 	} else if t.fileName == "" {
-		err = t.renameFile(stored)
+		stored.recoveryID = randomID
+		if err := t.renameFile(stored); err != nil {
+			return nil, err
+		}
 	}
 	t.initial = *stored.history
+	var sharedIDs []uint64
+	if t.fileName != "" {
+		sharedIDs = []uint64{stored.recoveryID}
+	}
+	stored.recoveryID, err = t.claimStores(sharedIDs)
 	return t, err
 }
 
@@ -90,15 +97,20 @@ func (t *Tracker) AddStoredHistory(history *placement.History) {
 	t.initial = *later
 }
 
+func createEmptyFile(fileSystem disk.FileSystem, path string) error {
+	file, err := fileSystem.OpenFile(path, disk.OpenCreate)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 func (t *Tracker) renameFile(position *storedPosition) (err error) {
 	name := position.getFileName()
 	if t.fileName != "" {
 		err = t.fileSystem.RenameFile(t.fileName, name)
 	} else {
-		var file disk.File
-		if file, err = t.fileSystem.OpenFile(name, disk.OpenCreate); err == nil {
-			err = file.Close()
-		}
+		err = createEmptyFile(t.fileSystem, name)
 	}
 	if err == nil {
 		t.fileName, err = name, t.fileSystem.SyncDirectory(".")
@@ -115,22 +127,9 @@ func (t *Tracker) StorePosition() error {
 	if history := t.BeginWrite(); history == nil || history == t.stored.Load().history {
 		return nil
 	}
-	return t.storeCurrent(0)
-}
-
-// StoreRecoveryID durably records that the disk has taken part in the recovery attempt id.
-func (t *Tracker) StoreRecoveryID(id uint64) error {
-	if t.BeginWrite() == nil {
-		return errors.New("a process that is not registered cannot take part in a recovery")
-	}
-	return t.storeCurrent(id)
-}
-
-// storeCurrent keeps the stored recovery ID if recoveryID is 0.
-func (t *Tracker) storeCurrent(recoveryID uint64) error {
 	t.storeLock <- struct{}{}
 	defer func() { <-t.storeLock }()
-	next := storedPosition{t.current.Load(), cmp.Or(recoveryID, t.GetRecoveryID())}
+	next := storedPosition{t.current.Load(), t.GetRecoveryID()}
 	if next == *t.stored.Load() {
 		return nil
 	}

@@ -24,8 +24,8 @@ func createFile(t *testing.T, fileSystem disk.FileSystem, name string, flags dis
 	return file
 }
 
-func TestPositionAndRecoveryIDChangeAtomically(t *testing.T) {
-	previous, next := [2]uint64{40, 0}, [2]uint64{90, recoveryTimeline.ID}
+func TestRecoveryIDIsStoredAtomicallyAndNotBeforeItsPosition(t *testing.T) {
+	previous, next := [2]uint64{40, initialRecoveryID}, [2]uint64{90, recoveryTimeline.ID}
 	for _, injector := range []memdisk.Injector{{Stop: (*memdisk.FileSystem).Crash}, {Stop: (*memdisk.FileSystem).Kill}, {Err: syscall.EIO}} {
 		for seed := range uint64(16) {
 			for faultIndex, isInjected := 0, true; isInjected; faultIndex++ {
@@ -39,10 +39,10 @@ func TestPositionAndRecoveryIDChangeAtomically(t *testing.T) {
 
 				expected, restarted := [][2]uint64{next}, openTracker(t, fileSystem)
 				if isInjected {
-					expected = append(expected, previous)
+					expected = append(expected, previous, [2]uint64{90, initialRecoveryID})
 				}
 				require.Contains(t, expected, [2]uint64{restarted.GetDiskHistory().Tick, restarted.GetRecoveryID()})
-				require.Len(t, fileSystem.ListFiles(), 1)
+				require.Len(t, fileSystem.ListFiles(), 1+len(ListStoreDirectories()))
 			}
 		}
 	}
@@ -122,7 +122,7 @@ func TestLatestPositionOfTheDirectoryCounts(t *testing.T) {
 		tracker.AddStoredHistory(createHistory(tick))
 		require.Equal(t, max(tick, 90), tracker.GetDiskHistory().Tick, "the position of another store")
 
-		createFile(t, fileSystem, storedPosition{history: createHistory(tick)}.getFileName(), 0)
+		createFile(t, fileSystem, storedPosition{createHistory(tick), initialRecoveryID}.getFileName(), 0)
 		require.Equal(t, max(tick, 90), openTracker(t, fileSystem).GetDiskHistory().Tick, "a second position file")
 	}
 }
@@ -145,7 +145,7 @@ func TestUnwrittenDirectoryIsEmptyAfterARestart(t *testing.T) {
 func TestMalformedPositionFileIsAnError(t *testing.T) {
 	fileSystem, name := memdisk.New(memdisk.Options{}), storedPosition{history: createHistory(90)}.getFileName()+"AAAA"
 	createFile(t, fileSystem, name, 0)
-	_, err := OpenTracker(fileSystem)
+	_, err := OpenTracker(fileSystem, initialRecoveryID)
 	require.ErrorContains(t, err, name)
 }
 

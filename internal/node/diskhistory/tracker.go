@@ -54,9 +54,10 @@ type Tracker struct {
 	current atomic.Pointer[placement.History]
 	key     placement.HistoryKey
 
-	// storeLock is held while the position file is renamed. It guards fileName.
+	// storeLock is held while the position file is renamed. It guards fileName and stores.
 	storeLock chan struct{}
 	fileName  string
+	stores    []*storeDirectory
 	stored    atomic.Pointer[storedPosition]
 }
 
@@ -74,7 +75,7 @@ func (t *Tracker) GetDiskHistory() *placement.History {
 	return &t.initial
 }
 
-// GetRecoveryID returns the last recovery attempt in which the disk has taken part, or 0.
+// GetRecoveryID returns the last recovery attempt in which the disk has taken part. Before the first, it matches no attempt.
 func (t *Tracker) GetRecoveryID() uint64 { return t.stored.Load().recoveryID }
 
 // Join takes the history of the process's first map. It wraps placement.ErrHistoryConflict

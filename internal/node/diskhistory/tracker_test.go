@@ -10,6 +10,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
+const initialRecoveryID = 0x1d
+
 var (
 	// restoredTimeline branches off before tick 90, and recoveryTimeline after it.
 	restoredTimeline = placement.Timeline{ID: 0xb, FirstTick: 41}
@@ -30,7 +32,7 @@ func createElections(firstTick, count uint64) (timelines []placement.Timeline) {
 
 func openTracker(t *testing.T, fileSystem disk.FileSystem) *Tracker {
 	t.Helper()
-	tracker, err := OpenTracker(fileSystem)
+	tracker, err := OpenTracker(fileSystem, initialRecoveryID)
 	require.NoError(t, err)
 	return tracker
 }

@@ -131,7 +131,7 @@ type NodeReport struct {
 	MaxClusterVersion uint32
 	// Position is the history position that decides the node's registration; see GetPosition.
 	Position placement.HistoryPosition
-	// RecoveryID is the last recovery attempt in which the disk has taken part, or 0.
+	// RecoveryID is the last recovery attempt in which the disk has taken part. Before the first, it matches no attempt.
 	RecoveryID uint64
 	// RemainingUnknownLease is the longest LockList.RemainingUnknownLease of the node's groups. Only a report with Groups has it.
 	RemainingUnknownLease time.Duration
