@@ -38,9 +38,9 @@ func buildFailingExtension(t *testing.T) string {
 		harness.Patch{Path: "internal/client/engine/database.go", Function: "readPadded", Declarations: "func init() { pagestore.InjectFailure = volume.InjectFailure }",
 			Statement: "if err := volume.InjectFailure(false); err != nil { return err }"},
 		// Without a lease deadline the glue passes every read to the engine. A database is named after its kind of failure.
-		harness.Patch{Path: "internal/client/volume/shared.go", Function: "GetSharedState", Statement: `
+		harness.Patch{Path: "internal/client/volume/shared.go", Function: "SetObserver", Statement: `
 			if ContainsText(v.name, "-io") {
-				return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size, new(atomic.Int64)}
+				defer func() { v.session.GetReadDeadline().SetObserver(func(int64) { observer.SetLeaseDeadline(0) }) }()
 			}`},
 		harness.Patch{Path: "internal/client/volume/injected.go", Declarations: `package volume; import "strings"; var ContainsText = strings.Contains`},
 		harness.Patch{Path: "internal/client/engine/file.go", Function: "runPragma",

@@ -10,10 +10,10 @@ package blockcache
 import (
 	"fmt"
 	"math/bits"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -56,35 +56,43 @@ type Cache struct {
 	// growthMutex orders Grow and Close.
 	growthMutex sync.Mutex
 	isClosed    bool
-
-	shareOnce   sync.Once
-	sharedIndex *SharedIndex
-	pinner      runtime.Pinner
 }
 
 // New returns a cache of at most size bytes, and at least one block, that can grow to
 // maxSize bytes. Memory is committed on first use.
 func New(size, maxSize int64) (*Cache, error) {
+	return mapCache(size, maxSize, sharedmemory.CreatePrivate)
+}
+
+// NewShared is New for a cache that other processes can map.
+func NewShared(size, maxSize int64) (*Cache, error) {
+	return mapCache(size, maxSize, func(size int) (sharedmemory.Region, error) { return sharedmemory.Create("picket-cache", size) })
+}
+
+func mapCache(size, maxSize int64, createRegion func(size int) (sharedmemory.Region, error)) (*Cache, error) {
 	size = max(size, blockSize)
 	blockCount := int(max(size, maxSize) / blockSize)
 	partitionBits := bits.Len(uint(min(max(size/blockSize/minPartitionSize, 1), maxPartitionCount))) - 1
 	partitionCount := 1 << partitionBits
 	entryCount, bucketCount := 1+blockCount/partitionCount, 1<<bits.Len(uint(min(blockCount, max(int(size/blockSize), maxGrowthBucketCount))/partitionCount-1))
-	memory, err := createMapping(blockCount*blockSize, partitionCount*entryCount, partitionCount*bucketCount)
+	memory, err := createMapping(blockCount*blockSize, partitionCount*entryCount, partitionCount*bucketCount, createRegion)
 	if err != nil && maxSize > size {
-		return New(size, size) // RLIMIT_AS and strict overcommit count the whole mapping.
+		return mapCache(size, size, createRegion) // RLIMIT_AS and strict overcommit count the whole mapping.
 	} else if err != nil {
 		return nil, fmt.Errorf("map a block cache of %d bytes: %w", blockCount*blockSize, err)
 	}
+	memory.index.partitionBits, memory.index.bucketCount, memory.index.entryCount = uint64(partitionBits), uint64(bucketCount), uint64(entryCount)
 	cache := &Cache{memory: memory, partitions: make([]partition, partitionCount)}
 	for index := range cache.partitions {
 		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
 		cache.partitions[index] = partition{
-			memory:    memory.bytes[index*blockSize:],
-			stride:    partitionCount * blockSize,
-			hashShift: partitionBits,
-			buckets:   memory.buckets[index*bucketCount:][:bucketCount],
-			entries:   memory.entries[index*entryCount:][:1:entryCount],
+			memory:     memory.bytes[index*blockSize:],
+			stride:     partitionCount * blockSize,
+			version:    &memory.index.versions[index][0],
+			hashShift:  partitionBits,
+			buckets:    memory.buckets[index*bucketCount:][:bucketCount],
+			entries:    memory.entries[index*entryCount:][:1:entryCount],
+			priorities: memory.priorities[index*entryCount:][:entryCount],
 		}
 	}
 	cache.Grow(size)
@@ -145,10 +153,9 @@ func (c *Cache) Close() error {
 	for index := range c.partitions {
 		p := &c.partitions[index]
 		p.mutex.Lock()
-		p.capacity, p.buckets, p.entries = 0, []int32{noSlot}, nil
+		p.capacity, p.buckets, p.entries, p.priorities = 0, []int32{noSlot}, nil, nil
 		p.mutex.Unlock()
 	}
-	c.pinner.Unpin()
 	return c.memory.unmapMemory()
 }
 
@@ -168,30 +175,30 @@ func (c *Cache) lockPartition(key Key) *partition {
 // Visit passes a cached block to visit, counts a use, and returns the priority that the block had before.
 // visit runs under a lock. It must not retain content or call the cache.
 func (c *Cache) Visit(key Key, visit func(content []byte)) (priority Priority, isFound bool) {
-	isFound = c.accessBlock(key, false, visit, func(used *entry) {
-		priority = used.priority
-		used.countUse()
+	isFound = c.accessBlock(key, false, visit, func(p *partition, slot int32) {
+		priority = p.getPriority(slot)
+		p.countUse(slot)
 	})
 	return priority, isFound
 }
 
 // Inspect is Visit that counts no use.
 func (c *Cache) Inspect(key Key, visit func(content []byte)) (isFound bool) {
-	return c.accessBlock(key, false, visit, func(*entry) {})
+	return c.accessBlock(key, false, visit, func(*partition, int32) {})
 }
 
 // Update is Visit for a function that modifies content. The first update of a block is no use of its
 // own: it follows the read that cached the block, and would protect every block that is written once.
 func (c *Cache) Update(key Key, modify func(content []byte)) (isFound bool) {
-	return c.accessBlock(key, true, modify, func(used *entry) {
-		if used.isUpdated {
-			used.countUse()
+	return c.accessBlock(key, true, modify, func(p *partition, slot int32) {
+		if p.entries[slot].isUpdated {
+			p.countUse(slot)
 		}
-		used.isUpdated = true
+		p.entries[slot].isUpdated = true
 	})
 }
 
-func (c *Cache) accessBlock(key Key, isChange bool, visit func(content []byte), recordAccess func(*entry)) (isFound bool) {
+func (c *Cache) accessBlock(key Key, isChange bool, visit func(content []byte), recordAccess func(*partition, int32)) (isFound bool) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
 	slot := *p.findLink(key)
@@ -203,7 +210,7 @@ func (c *Cache) accessBlock(key Key, isChange bool, visit func(content []byte), 
 		defer p.endChange()
 	}
 	visit(p.getContent(slot))
-	recordAccess(&p.entries[slot])
+	recordAccess(p, slot)
 	return true
 }
 
@@ -225,7 +232,7 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	defer p.endChange()
 	slot := *p.findLink(key)
 	if slot != noSlot {
-		p.entries[slot].priority = max(p.entries[slot].priority, priority)
+		p.priorities[slot] = max(p.getPriority(slot), priority)
 	} else {
 		if p.hasFreeSlot() {
 			c.usedCount.Add(1)
@@ -233,7 +240,7 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 		slot = p.allocateSlot()
 		c.memory.prefaultAfter(int(slot) * p.stride)
 		*p.findLink(key) = slot
-		p.entries[slot] = entry{key: key, priority: priority}
+		p.entries[slot], p.priorities[slot] = entry{key: key}, priority
 		p.probation.pushSlot(p.entries, slot)
 	}
 	copy(p.getContent(slot), content)

@@ -1,11 +1,14 @@
 package blockcache
 
 import (
+	"os"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 const (
@@ -17,14 +20,17 @@ const (
 	minPrefaultDistance, maxPrefaultDistance = 2 * hugePageSize, 6 * hugePageSize
 )
 
-// mapping is anonymous memory that is used from its start. Huge pages save a commit a TLB miss for
+// mapping is memory that is used from its start. Huge pages save a commit a TLB miss for
 // each block, but faulting one in can take milliseconds, so a goroutine does that in advance.
 // The kernel may refuse either, which only costs time. See journal/client-commit-path.md.
 type mapping struct {
-	// region consists of bytes, buckets and entries.
-	region, bytes []byte
-	entries       []entry
-	buckets       []int32
+	// region consists of bytes, buckets, entries, index and priorities. The last have pages of their own, which a worker of the agent may write.
+	region     sharedmemory.Region
+	bytes      []byte
+	index      *SharedIndex
+	priorities []Priority
+	entries    []entry
+	buckets    []int32
 	// prefaultedEnd is the offset up to which a prefault has been started.
 	prefaultedEnd atomic.Int64
 	prefaults     sync.WaitGroup
@@ -32,22 +38,29 @@ type mapping struct {
 	pendingPrefaults sync.Map
 }
 
-func createMapping(size, entryCount, bucketCount int) (*mapping, error) {
+func alignToPage(offset int) int { return (offset + os.Getpagesize() - 1) &^ (os.Getpagesize() - 1) }
+
+func createMapping(size, entryCount, bucketCount int, createRegion func(size int) (sharedmemory.Region, error)) (*mapping, error) {
 	entryOffset := size + (bucketCount+bucketCount%2)*bucketSize // An entry is aligned to two buckets.
-	regionSize := entryOffset + entryCount*int(unsafe.Sizeof(entry{}))
-	region, err := unix.Mmap(-1, 0, regionSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	indexOffset := alignToPage(entryOffset + entryCount*int(unsafe.Sizeof(entry{})))
+	priorityOffset := alignToPage(indexOffset + int(unsafe.Sizeof(SharedIndex{})))
+	region, err := createRegion(priorityOffset + entryCount)
 	if err != nil {
 		return nil, err
 	}
 	if size > smallPagesSize {
-		_ = unix.Madvise(region[smallPagesSize:size], unix.MADV_HUGEPAGE)
+		_ = unix.Madvise(region.Bytes[smallPagesSize:size], unix.MADV_HUGEPAGE)
 	}
-	_ = unix.Madvise(region[size:], unix.MADV_NOHUGEPAGE) // A small cache uses the index sparsely.
+	_ = unix.Madvise(region.Bytes[size:], unix.MADV_NOHUGEPAGE) // A small cache uses the index sparsely.
 	m := &mapping{
-		region: region, bytes: region[:size],
-		entries: unsafe.Slice((*entry)(unsafe.Pointer(&region[entryOffset])), entryCount),
-		buckets: unsafe.Slice((*int32)(unsafe.Pointer(&region[size])), bucketCount),
+		region: region, bytes: region.Bytes[:size],
+		entries:    unsafe.Slice(sharedmemory.GetValue[entry](region, entryOffset), entryCount),
+		buckets:    unsafe.Slice(sharedmemory.GetValue[int32](region, size), bucketCount),
+		index:      sharedmemory.GetValue[SharedIndex](region, indexOffset),
+		priorities: unsafe.Slice(sharedmemory.GetValue[Priority](region, priorityOffset), entryCount),
 	}
+	m.index.ownOffset, m.index.priorityOffset = uint64(indexOffset), uint64(priorityOffset)
+	m.index.bucketOffset, m.index.entryOffset = uint64(size), uint64(entryOffset)
 	m.prefaultedEnd.Store(smallPagesSize)
 	return m, nil
 }
@@ -70,7 +83,7 @@ func (m *mapping) startPrefault(offset, size int) {
 	done := make(chan struct{})
 	m.pendingPrefaults.Store(offset, done)
 	m.prefaults.Go(func() {
-		_ = unix.Madvise(m.region[offset:][:size], unix.MADV_POPULATE_WRITE)
+		_ = unix.Madvise(m.region.Bytes[offset:][:size], unix.MADV_POPULATE_WRITE)
 		m.pendingPrefaults.Delete(offset)
 		close(done)
 	})
@@ -84,5 +97,5 @@ func (m *mapping) waitForPrefault(offset int) {
 
 func (m *mapping) unmapMemory() error {
 	m.prefaults.Wait()
-	return unix.Munmap(m.region)
+	return m.region.Close()
 }

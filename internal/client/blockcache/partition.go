@@ -10,7 +10,7 @@ import (
 // partition is an independent cache for a part of the key space.
 type partition struct {
 	mutex            sync.Mutex
-	version          atomic.Uint32 // See SharedPartition.
+	version          *atomic.Uint32 // See SharedIndex.
 	memory           []byte
 	stride, capacity int
 	// hashShift is the number of bits of a hash that select the partition.
@@ -18,8 +18,9 @@ type partition struct {
 	// buckets is a hash table whose chains run through entry.nextInBucket. Its length is a power
 	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-commit-path.md.
 	buckets []int32
-	// entries is indexed by slot.
+	// entries and priorities are indexed by slot.
 	entries              []entry
+	priorities           []Priority
 	probation, protected queue
 	_                    cpu.CacheLinePad
 }
@@ -30,13 +31,19 @@ const noSlot = 0
 type entry struct {
 	key                Key
 	next, nextInBucket int32
-	priority           Priority
 	// isRemoved marks a slot that is reused when it reaches the head of its queue.
 	isRemoved bool
 	isUpdated bool
 }
 
-func (e *entry) countUse() { e.priority = min(e.priority+1, maxPriority) }
+// getPriority clamps the value, because a worker of the agent can store any.
+func (p *partition) getPriority(slot int32) Priority {
+	return min(max(p.priorities[slot], Prefetched), maxPriority)
+}
+
+func (p *partition) countUse(slot int32) {
+	p.priorities[slot] = min(p.getPriority(slot)+1, maxPriority)
+}
 
 func (p *partition) getContent(slot int32) []byte {
 	return p.memory[int(slot-1)*p.stride:][:blockSize]
@@ -77,11 +84,12 @@ func (p *partition) allocateSlot() int32 {
 		if candidate.isRemoved {
 			return slot
 		}
-		if candidate.priority <= UsedOnce {
+		priority := p.getPriority(slot)
+		if priority <= UsedOnce {
 			p.unlinkSlot(slot)
 			return slot
 		}
-		candidate.priority--
+		p.priorities[slot] = priority - 1
 		p.protected.pushSlot(p.entries, slot)
 	}
 }

@@ -22,6 +22,7 @@ func (c *Cache) PrepareLookups(namespace uint64, blocks []uint64) {
 		p := c.lockPartition(key)
 		if slot := *p.getBucket(key); slot != noSlot {
 			prefetch.LoadValue(&p.entries[slot])
+			prefetch.LoadValue(&p.priorities[slot])
 			prefetch.LoadValue(&p.getContent(slot)[0])
 		}
 		p.mutex.Unlock()

@@ -1,43 +1,28 @@
 package blockcache
 
-import "sync/atomic"
+import (
+	"os"
+	"sync/atomic"
+)
 
-// SharedIndex lets code outside the Go runtime find and copy blocks without a lock, until Close.
-// sqlitevfs/cache.c is that code, and depends on these layouts, on entry's, and on computeHash.
+// SharedIndex is part of the cache's mapping. It lets code outside the Go runtime, in any process that has that mapping, find and copy
+// blocks without a lock. sqlitevfs/cache.c is that code, and depends on this layout, on entry's, and on computeHash.
+// It writes only priorities, so no invariant may depend on their values.
 type SharedIndex struct {
-	partitions                 *SharedPartition
-	partitionBits, bucketCount uint64
+	// What a reader has copied is valid if the partition's version was even before and is the same after. Each has a cache line.
+	versions [maxPartitionCount][16]atomic.Uint32
+	// bucketCount and entryCount are those of one partition.
+	partitionBits, bucketCount, entryCount uint64
+	// The blocks start the mapping.
+	ownOffset, bucketOffset, entryOffset, priorityOffset uint64
 }
 
-// SharedPartition has the addresses of a partition's arrays, which never move. What a reader has
-// copied is valid if version was even before and is the same after. It may raise an entry's priority.
-type SharedPartition struct {
-	version *atomic.Uint32
-	buckets *int32
-	entries *entry
-	memory  *byte
-}
+// GetSharedIndex returns the cache's one SharedIndex, which is valid until Close.
+func (c *Cache) GetSharedIndex() *SharedIndex { return c.memory.index }
 
-// GetSharedIndex returns the cache's one SharedIndex, whose memory is pinned.
-func (c *Cache) GetSharedIndex() *SharedIndex {
-	c.shareOnce.Do(func() {
-		index := new(SharedIndex)
-		partitions := make([]SharedPartition, len(c.partitions))
-		for partitionIndex := range partitions {
-			p := &c.partitions[partitionIndex]
-			p.mutex.Lock()
-			shared := SharedPartition{&p.version, &p.buckets[0], &p.entries[0], &p.memory[0]}
-			index.partitionBits, index.bucketCount = uint64(p.hashShift), uint64(len(p.buckets))
-			p.mutex.Unlock()
-			partitions[partitionIndex] = shared
-			c.pinner.Pin(shared.version)
-		}
-		index.partitions = &partitions[0]
-		c.pinner.Pin(index.partitions)
-		c.pinner.Pin(index)
-		c.sharedIndex = index
-	})
-	return c.sharedIndex
+// GetFile returns the memory file of a cache from NewShared, and the offset of its SharedIndex.
+func (c *Cache) GetFile() (file *os.File, indexOffset int64) {
+	return c.memory.region.File, int64(c.memory.index.ownOffset)
 }
 
 // beginChange and endChange enclose each change of a partition's keys or contents, under its mutex.

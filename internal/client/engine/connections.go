@@ -42,7 +42,7 @@ func (d *Database) addConnection(f *file) error {
 			return requestError{fmt.Errorf("the database has %d connections, which is the limit", holder)}
 		}
 		s.filesByHolder = append(s.filesByHolder, nil)
-		d.state.Locks.HolderCount.Store(uint32(holder + 1))
+		d.state.HolderCount.Store(uint32(holder + 1))
 	}
 	s.filesByHolder[holder], f.waiter.holder = f, uint32(holder)
 	f.state.Holder, f.state.Generation, f.state.IsReader = uint32(holder), d.getGeneration(), d.isReader

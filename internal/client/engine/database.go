@@ -52,7 +52,7 @@ type Database struct {
 
 	handover handoverState
 
-	state       engineabi.DatabaseState
+	*databaseMemory
 	connections connectionSet
 	lockQueue   lockQueue
 	// versions has the blocks that commits have replaced, for the older snapshots of connections in WAL mode.
@@ -60,7 +60,7 @@ type Database struct {
 }
 
 func newDatabase(key databaseKey) *Database {
-	return &Database{key: key, opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
+	return &Database{key: key, databaseMemory: newPrivateMemory(), opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
 }
 
 func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, error)) {
@@ -71,7 +71,9 @@ func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, 
 		close(d.opened)
 	}()
 	defer panics.Capture(&d.openError)
-	d.volume, d.openError = open()
+	if d.volume, d.openError = open(); d.openError == nil {
+		d.volume.SetObserver(d.databaseMemory)
+	}
 	if d.openError == nil && !d.isReader {
 		unsettledCommits.Delete(d.key)
 	}

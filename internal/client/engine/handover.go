@@ -141,7 +141,7 @@ func (d *Database) resolvePendingLoss() {
 	if pending, _ := processRegistry.lostDatabases.Load(d.key); pending != d {
 		return
 	}
-	if hasRegainedLease := d.volume.GetSharedState().LeaseDeadline.Load() != 0; hasRegainedLease {
+	if hasRegainedLease := d.state.Volume.LeaseDeadline.Load() != 0; hasRegainedLease {
 		processRegistry.lostDatabases.CompareAndDelete(d.key, d)
 	} else {
 		d.recordLoss()

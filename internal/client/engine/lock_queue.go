@@ -162,12 +162,12 @@ func findFirstWriter(waiters []*lockWaiter) *lockWaiter {
 }
 
 func (d *Database) isLockAvailable(w *lockWaiter) bool {
-	switch locks := &d.state.Locks; w.level {
+	switch locks := d.locks; w.level {
 	case engineabi.SQLiteLockShared:
 		return locks.Writer.Load()%engineabi.HolderUnit < engineabi.SQLiteLockPending
 	case engineabi.SQLiteLockReserved:
 		return locks.Writer.Load() == 0 && locks.WALWriter.Load() == 0
 	default:
-		return !locks.Readers.HasOtherHolder(w.holder, locks.HolderCount.Load()) && !d.state.Queue.GrantedReaders.HasOtherHolder(w.holder, locks.HolderCount.Load())
+		return !locks.Readers.HasOtherHolder(w.holder, d.state.HolderCount.Load()) && !d.state.Queue.GrantedReaders.HasOtherHolder(w.holder, d.state.HolderCount.Load())
 	}
 }

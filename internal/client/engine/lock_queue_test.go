@@ -37,11 +37,11 @@ func (f *queuedFile) startWait(level int32, delay time.Duration) {
 }
 
 func (f *queuedFile) setWriterLevel(level uint32) {
-	f.database.state.Locks.Writer.Store(f.state.Holder*engineabi.HolderUnit + level)
+	f.database.locks.Writer.Store(f.state.Holder*engineabi.HolderUnit + level)
 }
 
 func (f *queuedFile) releaseWriter() {
-	f.database.state.Locks.Writer.Store(0)
+	f.database.locks.Writer.Store(0)
 	f.passLock()
 	synctest.Wait()
 }

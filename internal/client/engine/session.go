@@ -12,10 +12,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
-	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -56,13 +56,15 @@ type Reply struct {
 type SharedMemory struct {
 	File     *engineabi.FileState
 	Database *engineabi.DatabaseState
-	Volume   volume.SharedState
+	Locks    *engineabi.LockTable
+	Cache    *blockcache.SharedIndex
 }
 
 // GetSharedMemory takes the result of an OpOpen.
 func (s *Session) GetSharedMemory(handle uint32) SharedMemory {
 	f := s.files.getValue(handle)
-	return SharedMemory{&f.state, &f.database.state, f.database.volume.GetSharedState()}
+	cache, _ := f.database.key.manager.GetCache()
+	return SharedMemory{&f.state, f.database.state, f.database.locks, cache.GetSharedIndex()}
 }
 
 // ServeCall runs c, which can block, and translates its error or panic. Calls of different files may overlap.

@@ -18,7 +18,7 @@ var (
 
 // checkWriter asserts that the connection has the write lock, and that its snapshot is the head.
 func (h *walHandle) checkWriter() error {
-	writer, headNumber := h.database.state.Locks.WALWriter.Load(), h.database.state.CommitNumber.Load()
+	writer, headNumber := h.database.locks.WALWriter.Load(), h.database.state.CommitNumber.Load()
 	if writer != engineabi.EncodeReservedLock(h.state.Holder) || h.state.Snapshot.CommitNumber != headNumber {
 		return fmt.Errorf("%w: connection %d writes after commit %d, but the lock word is %d and the last commit %d",
 			errCallOrder, h.state.Holder, h.state.Snapshot.CommitNumber, writer, headNumber)

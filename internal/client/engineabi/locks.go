@@ -18,8 +18,8 @@ type LockTable struct {
 	Writer atomic.Uint32
 	// WALWriter is the lock on WriteSlot. It has the same format, with SQLiteLockReserved.
 	WALWriter atomic.Uint32
-	// HolderCount exceeds every Holder. Only the engine writes it.
-	HolderCount atomic.Uint32
+	// CacheHitCount counts the blocks that the glue has read. It is here because every connection writes it too.
+	CacheHitCount atomic.Uint64
 	// Readers has the bit of each connection at SQLiteLockShared or above.
 	Readers HolderSet
 }

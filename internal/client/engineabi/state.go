@@ -20,11 +20,14 @@ const (
 	StatusGenerationUnit
 )
 
-// DatabaseState is shared by all connections to a database. Only the engine writes it, except for Locks.
+// DatabaseState is shared by all connections to a database. Only the engine writes it.
 type DatabaseState struct {
 	Status atomic.Uint32
 	// The difference of WALOpenCount and WALCloseCount is the number of connections in WAL mode.
 	WALOpenCount, WALCloseCount atomic.Uint32
+	// HolderCount exceeds every FileState.Holder.
+	HolderCount atomic.Uint32
+	Volume      VolumeState
 
 	// BackfillCount is the number of frames that checkpoints have passed. See Snapshot.FrameCount.
 	BackfillCount atomic.Uint32
@@ -36,8 +39,15 @@ type DatabaseState struct {
 	// It rises before that change. So a cached block belongs to a snapshot unless this is higher after the copy.
 	ClassCommitNumbers [BlockClassCount]atomic.Uint64
 
-	Locks LockTable
 	Queue LockQueue
+}
+
+// VolumeState is what the glue needs to read a database from the block cache.
+type VolumeState struct {
+	CacheNamespace atomic.Uint64
+	Size           atomic.Int64
+	// LeaseDeadline is in nanoseconds of CLOCK_BOOTTIME. Reads are current until then.
+	LeaseDeadline atomic.Int64
 }
 
 // Snapshot is a committed state of a database in WAL mode.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -76,7 +77,7 @@ type Lease struct {
 	// state is read without a lock. Only updateState replaces it.
 	state atomic.Pointer[state]
 	// readDeadline is the deadline of the term in state, or 0 while the lease is suspended or has failed.
-	readDeadline atomic.Int64
+	readDeadline observable.Integer[int64]
 	// lossBase is the map with which checkNoLoss compares. It is nil before Acquire.
 	lossBase atomic.Pointer[placement.Map]
 	// verifiedProcesses may receive the owner's writes. It is nil before the first grant.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -126,7 +126,7 @@ func (l *Lease) GetFailure() error { return l.state.Load().failure }
 func (l *Lease) IsValid() bool { return l.state.Load().getError() == nil && l.hasValidTerm() }
 
 // GetReadDeadline returns the word that holds the time, on the client's clock, until which IsValid is true.
-func (l *Lease) GetReadDeadline() *atomic.Int64 { return &l.readDeadline }
+func (l *Lease) GetReadDeadline() *observable.Integer[int64] { return &l.readDeadline }
 
 func (l *Lease) hasValidTerm() bool { return l.Client.Clock() < l.GetTerm().deadline }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -19,7 +20,7 @@ import (
 
 // Reader reads a database without its lease. One goroutine at a time calls BeginRead, EndRead and ReleasePins. The other methods are safe for concurrent use.
 type Reader struct {
-	readDeadline atomic.Int64
+	readDeadline observable.Integer[int64]
 	pinnedLog
 	// lossBase is the map with which discardLostLog compares, or nil.
 	lossBase *placement.Map
@@ -58,7 +59,7 @@ func (r *Reader) GetStatus() SessionStatus {
 }
 
 // GetReadDeadline returns a deadline that has passed, except between BeginRead and EndRead.
-func (r *Reader) GetReadDeadline() *atomic.Int64 { return &r.readDeadline }
+func (r *Reader) GetReadDeadline() *observable.Integer[int64] { return &r.readDeadline }
 
 // BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
 func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/logwriter"
 	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -73,7 +74,7 @@ func (s *Session) GetStatus() SessionStatus {
 func (s *Session) CheckLease() error { return s.lease.CheckLease() }
 
 // GetReadDeadline is that of lease.Lease.
-func (s *Session) GetReadDeadline() *atomic.Int64 { return s.lease.GetReadDeadline() }
+func (s *Session) GetReadDeadline() *observable.Integer[int64] { return s.lease.GetReadDeadline() }
 
 // Append makes commit the next record, and returns once three members have it on disk.
 func (s *Session) Append(commit Commit) (wire.Position, error) {

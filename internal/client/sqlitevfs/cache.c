@@ -17,28 +17,33 @@ static uint64_t compute_hash(uint64_t key_namespace, uint64_t block) {
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset) {
     uint64_t block = offset / BLOCK_SIZE, hash = compute_hash(key_namespace, block);
-    picket_cache_partition *partition =
-        &cache->partitions[hash & ((1 << cache->partition_bits) - 1)];
+    uint64_t partition = hash & ((1 << cache->partition_bits) - 1);
+    char *region = (char *)cache - cache->own_offset;
+    const uint32_t *version_word = cache->versions[partition];
+    int32_t *buckets = (int32_t *)(region + cache->bucket_offset) + partition * cache->bucket_count;
+    picket_cache_entry *entries =
+        (picket_cache_entry *)(region + cache->entry_offset) + partition * cache->entry_count;
+    int8_t *priorities = (int8_t *)region + cache->priority_offset + partition * cache->entry_count;
     uint64_t bucket = hash >> cache->partition_bits & (cache->bucket_count - 1);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-        uint32_t version = LOAD(*partition->version) & ~1;
-        for (int32_t slot = LOAD(partition->buckets[bucket]);
-             LOAD(*partition->version) == version;) {
+        uint32_t version = LOAD(*version_word) & ~1;
+        for (int32_t slot = LOAD(buckets[bucket]); LOAD(*version_word) == version;) {
             if (slot == 0) {
                 return BLOCK_MISSING;
             }
-            picket_cache_entry *entry = &partition->entries[slot];
+            picket_cache_entry *entry = &entries[slot];
             if (LOAD(entry->key_block) != block || LOAD(entry->key_namespace) != key_namespace) {
                 slot = LOAD(entry->next_in_bucket);
                 continue;
             }
-            uint64_t start = ((uint64_t)(slot - 1) << cache->partition_bits) * BLOCK_SIZE;
-            memcpy(data, partition->memory + start + offset % BLOCK_SIZE, size);
+            uint64_t start =
+                ((uint64_t)(slot - 1) << cache->partition_bits | partition) * BLOCK_SIZE;
+            memcpy(data, region + start + offset % BLOCK_SIZE, size);
             __atomic_thread_fence(__ATOMIC_ACQUIRE);
-            if (LOAD(*partition->version) == version) {
-                int8_t priority = LOAD(entry->priority);
+            if (LOAD(*version_word) == version) {
+                int8_t priority = LOAD(priorities[slot]);
                 if (priority < MAX_PRIORITY) {
-                    __atomic_store_n(&entry->priority, priority + 1, __ATOMIC_RELAXED);
+                    __atomic_store_n(&priorities[slot], priority + 1, __ATOMIC_RELAXED);
                 }
                 return priority == PRIORITY_PREFETCHED ? BLOCK_PREFETCHED : BLOCK_CACHED;
             }
@@ -105,20 +110,20 @@ static void record_page_read(picket_read_history *history, const char *page, int
 // Reads the connection's snapshot, or without one the latest commit. It may overwrite data even if
 // it returns false.
 bool picket_try_read_database(picket_file *file, char *data, int size, int64_t offset) {
-    const picket_volume_state *volume = &file->volume;
+    const picket_volume_state *volume = &file->shared->volume;
     uint64_t snapshot_number = file->state->claims.commit_number;
     if (picket_may_be_written(file, size, offset) || !picket_has_lease(file) || offset < 0 ||
-        offset + size > (snapshot_number != 0 ? file->state->snapshot.size : LOAD(*volume->size))) {
+        offset + size > (snapshot_number != 0 ? file->state->snapshot.size : LOAD(volume->size))) {
         return false;
     }
     for (int start = 0, part_size; start < size; start += part_size) {
         part_size = MIN(size - start, BLOCK_SIZE - (offset + start) % BLOCK_SIZE);
         // After the copy, this instruction would wait for all of its stores.
-        __atomic_fetch_add(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
-        picket_block_status status = picket_read_block(
-            volume->cache, LOAD(*volume->cache_namespace), data + start, part_size, offset + start);
+        __atomic_fetch_add(&file->locks->cache_hit_count, 1, __ATOMIC_RELAXED);
+        picket_block_status status = picket_read_block(file->cache, LOAD(volume->cache_namespace),
+                                                       data + start, part_size, offset + start);
         if (status == BLOCK_MISSING) {
-            __atomic_fetch_sub(volume->cache_hit_count, 1, __ATOMIC_RELAXED);
+            __atomic_fetch_sub(&file->locks->cache_hit_count, 1, __ATOMIC_RELAXED);
             picket_finish_scan_report(file); // The engine must see the reads in order.
             return false;
         }

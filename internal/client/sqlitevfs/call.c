@@ -87,5 +87,5 @@ bool picket_may_bypass_engine(const picket_file *file) {
 // Is picket_may_bypass_engine for a call that needs the lease.
 bool picket_has_lease(const picket_file *file) {
     return picket_may_bypass_engine(file) &&
-           picket_read_boot_time() < LOAD(*file->volume.lease_deadline);
+           picket_read_boot_time() < LOAD(file->shared->volume.lease_deadline);
 }

@@ -10,7 +10,8 @@
 typedef struct {
     picket_file_state *file;
     picket_database_state *database;
-    picket_volume_state volume;
+    picket_lock_table *locks;
+    const picket_cache_index *cache;
 } picket_shared_memory;
 
 // The arguments of a call. The first six go into its picket_message.

@@ -109,7 +109,7 @@ static int get_database_size(abi_file *base, abi_int64 *size) {
         return CALL_FILE(file, OP_GET_SIZE, .result = size);
     }
     *size = file->state->claims.commit_number != 0 ? file->state->snapshot.size
-                                                   : LOAD(*file->volume.size);
+                                                   : LOAD(file->shared->volume.size);
     return ABI_OK;
 }
 
@@ -200,7 +200,8 @@ void picket_initialize_database(picket_file *file, picket_vfs *vfs, const char *
                           .handle = handle,
                           .state = memory->file,
                           .shared = memory->database,
-                          .volume = memory->volume,
+                          .locks = memory->locks,
+                          .cache = memory->cache,
                           .is_powersafe = true};
     file->may_omit_locks =
         file->state->is_reader && (vfs->sqlite.uri_parameter(name, "immutable") != NULL ||

@@ -145,7 +145,7 @@ _Static_assert(sizeof(picket_queued_write) == 24, "expected the size in Go");
 typedef struct {
     uint32_t writer;
     uint32_t wal_writer;
-    uint32_t holder_count;
+    uint64_t cache_hit_count;
     uint64_t readers[512];
 } picket_lock_table;
 _Static_assert(sizeof(picket_lock_table) == 4112, "expected the size in Go");
@@ -159,6 +159,13 @@ typedef struct {
 _Static_assert(sizeof(picket_lock_queue) == 4112, "expected the size in Go");
 
 typedef struct {
+    uint64_t cache_namespace;
+    int64_t size;
+    int64_t lease_deadline;
+} picket_volume_state;
+_Static_assert(sizeof(picket_volume_state) == 24, "expected the size in Go");
+
+typedef struct {
     uint64_t commit_number;
     int64_t size;
     uint32_t frame_count;
@@ -170,14 +177,15 @@ typedef struct {
     uint32_t status;
     uint32_t wal_open_count;
     uint32_t wal_close_count;
+    uint32_t holder_count;
+    picket_volume_state volume;
     uint32_t backfill_count;
     uint64_t commit_number;
     picket_snapshot heads[2];
     uint64_t class_commit_numbers[512];
-    picket_lock_table locks;
     picket_lock_queue queue;
 } picket_database_state;
-_Static_assert(sizeof(picket_database_state) == 12392, "expected the size in Go");
+_Static_assert(sizeof(picket_database_state) == 8312, "expected the size in Go");
 
 typedef struct {
     uint64_t commit_number;

@@ -58,7 +58,8 @@ typedef struct picket_file {
     uint32_t handle;
     picket_file_state *state;
     picket_database_state *shared;
-    picket_volume_state volume;
+    picket_lock_table *locks;
+    const picket_cache_index *cache;
     sqlite3 **connection; // From SQLITE_FCNTL_PDB.
     picket_wal *wal;      // NULL in the rollback modes.
     picket_index_entry index_entries[KEY_KIND_COUNT];

@@ -90,7 +90,7 @@ static uint64_t get_holder_bit(const picket_file *file) {
 }
 
 static bool has_other_holder(const picket_file *file, uint64_t *holders) {
-    uint32_t holder_count = LOAD(file->shared->locks.holder_count);
+    uint32_t holder_count = LOAD(file->shared->holder_count);
     for (uint64_t *word = holders; (word - holders) * HOLDERS_PER_WORD < holder_count; word++) {
         if (LOAD(*word) & ~(word == get_holder_word(file, holders) ? get_holder_bit(file) : 0)) {
             return true;
@@ -105,14 +105,14 @@ static bool is_granted_reader(const picket_file *file) {
 
 // A pending writer waits for the readers that were granted their lock before it.
 static bool is_reader_blocked(const picket_file *file) {
-    int writer_level = LOAD(file->shared->locks.writer) % HOLDER_UNIT;
+    int writer_level = LOAD(file->locks->writer) % HOLDER_UNIT;
     return writer_level > ABI_LOCK_PENDING ||
            (writer_level == ABI_LOCK_PENDING && !is_granted_reader(file));
 }
 
 // Any level above ABI_LOCK_SHARED requires that file has reserved the writer's lock word.
 void picket_set_held_level(picket_file *file, int level) {
-    picket_lock_table *locks = &file->shared->locks;
+    picket_lock_table *locks = file->locks;
     if (level > ABI_LOCK_SHARED) {
         STORE(locks->writer, encode_lock(file, level));
     } else if (file->held_level > ABI_LOCK_SHARED) {
@@ -145,7 +145,7 @@ static int hold_shared_level(picket_file *file) {
 
 // A writer whose request fails keeps ABI_LOCK_PENDING.
 static int hold_exclusive_level(picket_file *file) {
-    picket_lock_table *locks = &file->shared->locks;
+    picket_lock_table *locks = file->locks;
     bool is_writer = file->held_level > ABI_LOCK_SHARED;
     if (!has_other_holder(file, locks->readers) &&
         !has_other_holder(file, file->shared->queue.granted_readers) &&
@@ -168,7 +168,7 @@ int picket_hold_level(picket_file *file, int level) {
     if (level != ABI_LOCK_RESERVED) {
         return level == ABI_LOCK_SHARED ? hold_shared_level(file) : hold_exclusive_level(file);
     }
-    int code = picket_reserve_lock(file, &file->shared->locks.writer);
+    int code = picket_reserve_lock(file, &file->locks->writer);
     if (code == ABI_OK) {
         file->held_level = level;
     }

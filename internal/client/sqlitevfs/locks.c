@@ -103,6 +103,6 @@ int picket_unlock_database(abi_file *base, int level) {
 }
 
 int picket_check_reserved_lock(abi_file *base, int *is_reserved) {
-    *is_reserved = LOAD(((picket_file *)base)->shared->locks.writer) != 0;
+    *is_reserved = LOAD(((picket_file *)base)->locks->writer) != 0;
     return ABI_OK;
 }

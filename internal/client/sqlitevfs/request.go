@@ -43,7 +43,7 @@ func (r *request) serveCall() {
 
 func (r *request) shareMemory(handle uint32) {
 	memory, pinner := session.GetSharedMemory(handle), new(runtime.Pinner)
-	for _, address := range []any{memory.File, memory.Database, memory.Volume.CacheNamespace, memory.Volume.CacheHitCount, memory.Volume.Size, memory.Volume.LeaseDeadline} {
+	for _, address := range []any{memory.File, memory.Database, memory.Locks} {
 		pinner.Pin(address)
 	}
 	pinnersByHandle.Store(handle, pinner)

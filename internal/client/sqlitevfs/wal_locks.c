@@ -93,7 +93,7 @@ static int unlock_writer(picket_file *file) {
                          .offset = picket_get_indexed_frame_count(&file->wal->index));
     }
     picket_hide_indexed_frames(&file->wal->index);
-    picket_release_lock(file, &file->shared->locks.wal_writer);
+    picket_release_lock(file, &file->locks->wal_writer);
     if (!picket_is_checkpointing(file)) {
         picket_release_unused_levels(file);
     }
@@ -109,7 +109,7 @@ static int lock_writer(picket_file *file) {
         code = CALL_FILE(file, OP_LOCK_INDEX, .argument = WRITE_SLOT);
     }
     if (code == ABI_OK) {
-        code = picket_reserve_lock(file, &file->shared->locks.wal_writer);
+        code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
     // SQLite would detect this by a change of the index header.
     if (code == ABI_OK &&
@@ -128,7 +128,7 @@ static int lock_for_checkpoint(picket_file *file, int slot) {
     abi_int64 read_mark;
     int code = CALL_FILE(file, OP_LOCK_INDEX, .argument = slot, .result = &read_mark);
     if (code == ABI_OK && slot == WRITE_SLOT) {
-        code = picket_reserve_lock(file, &file->shared->locks.wal_writer);
+        code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
     if (code == ABI_OK && slot < MAIN_FILE_SLOT) {
         uint32_t backfill_count;

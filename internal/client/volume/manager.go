@@ -33,6 +33,8 @@ type Options struct {
 	MemoryBudget int64
 	// MaxCacheSize is the number of bytes to which the cache may grow beyond its part of MemoryBudget.
 	MaxCacheSize int64
+	// SharesCache lets other processes map the cache.
+	SharesCache bool
 	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
 	Limits Limits
 	// TemporaryDirectory receives the unlinked spill files of large transactions.
@@ -101,12 +103,16 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 	if client != nil {
 		getCommitCount = client.GetSmallRecordCount
 	}
+	createCache := blockcache.New
+	if options.SharesCache {
+		createCache = blockcache.NewShared
+	}
 	return &Manager{
 		client:              client,
 		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		temporaryDirectory:  options.TemporaryDirectory,
 		limits:              limits,
-		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return blockcache.New(limits.CacheSize, limits.MaxCacheSize) }),
+		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return createCache(limits.CacheSize, limits.MaxCacheSize) }),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
 		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
 		partBuffers:         make(channels.FreeList, 2*limits.TransferCount),

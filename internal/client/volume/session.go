@@ -2,9 +2,9 @@ package volume
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -22,7 +22,7 @@ type readSession interface {
 	GetLayout() placement.Layout
 	GetStatus() quorum.SessionStatus
 	CheckLease() error
-	GetReadDeadline() *atomic.Int64
+	GetReadDeadline() *observable.Integer[int64]
 	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)
 	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error
 }

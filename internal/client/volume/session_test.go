@@ -8,11 +8,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -166,7 +166,9 @@ func (s *modelSession) call(method string, handle func() error) (err error) {
 	return err
 }
 
-func (s *modelSession) GetReadDeadline() *atomic.Int64 { return new(atomic.Int64) }
+func (s *modelSession) GetReadDeadline() *observable.Integer[int64] {
+	return new(observable.Integer[int64])
+}
 
 func (s *modelSession) CheckLease() error {
 	return s.call("CheckLease", func() error { return nil })

@@ -1,23 +1,35 @@
 package volume
 
-import (
-	"sync/atomic"
+import "github.com/pumice-fleetworks/picket/internal/client/blockcache"
 
-	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
-)
-
-// SharedState lets code outside the Go runtime read a volume's cached blocks, until Close.
-// sqlitevfs/cache.h depends on its layout.
-type SharedState struct {
-	Cache                         *blockcache.SharedIndex
-	CacheNamespace, CacheHitCount *atomic.Uint64
-	Size, LeaseDeadline           *atomic.Int64
+// Observer receives what code outside the Go runtime needs to read a volume's cached blocks. Its methods must not block.
+type Observer interface {
+	SetCacheNamespace(namespace uint64)
+	SetSize(size int64)
+	// SetLeaseDeadline takes the time, on the client's clock, until which the cached blocks are current.
+	SetLeaseDeadline(deadline int64)
+	// CountCacheHits returns the number of blocks that such code has read.
+	CountCacheHits() uint64
 }
 
-// GetSharedState returns addresses that stay the same for the life of v.
-func (v *Volume) GetSharedState() SharedState {
-	return SharedState{v.state.cache.GetSharedIndex(), &v.state.namespace, &v.counters.cacheHits, &v.state.size, v.session.GetReadDeadline()}
+// SetObserver passes the current values and each later one to observer.
+func (v *Volume) SetObserver(observer Observer) {
+	v.counters.observer.Store(&observer)
+	v.state.namespace.SetObserver(observer.SetCacheNamespace)
+	v.state.size.SetObserver(observer.SetSize)
+	v.session.GetReadDeadline().SetObserver(observer.SetLeaseDeadline)
 }
+
+func (c *counters) countCacheHits() uint64 {
+	count := c.cacheHits.Load()
+	if observer := c.observer.Load(); observer != nil {
+		count += (*observer).CountCacheHits()
+	}
+	return count
+}
+
+// GetCache returns the block cache of all volumes. It cannot fail once a volume has been opened.
+func (m *Manager) GetCache() (*blockcache.Cache, error) { return m.getCache() }
 
 // PeekAt reports whether it has filled p from the cache alone. It counts as no read.
 func (v *Volume) PeekAt(p []byte, offset int64) bool {

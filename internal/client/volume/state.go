@@ -2,10 +2,10 @@ package volume
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/observable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -15,9 +15,9 @@ type committedState struct {
 	manager *Manager
 	cache   *blockcache.Cache
 	// namespace changes only under mutex.
-	namespace atomic.Uint64
+	namespace observable.Integer[uint64]
 	// size is memtable.head.Size. It is stored after the cache has a commit's blocks.
-	size atomic.Int64
+	size observable.Integer[int64]
 
 	// isFollowing keeps the memtable of a reader out of the budget, because no checkpoint of this process can free it.
 	isFollowing bool

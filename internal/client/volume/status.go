@@ -44,6 +44,7 @@ type counters struct {
 	commits, throttledCommits, recordBytes, chunkBytes atomic.Uint64
 	checkpoints, checkpointBytes                       atomic.Uint64
 	cacheHits, cacheMisses, fetchedBlocks, fetches     atomic.Uint64
+	observer                                           atomic.Pointer[Observer]
 }
 
 // GetStatus returns the volume's status without contacting the cluster.
@@ -65,7 +66,7 @@ func (v *Volume) GetStatus() Status {
 		ChunkBytes:           v.counters.chunkBytes.Load(),
 		CheckpointCount:      v.counters.checkpoints.Load(),
 		CheckpointBytes:      v.counters.checkpointBytes.Load(),
-		CacheHitCount:        v.counters.cacheHits.Load(),
+		CacheHitCount:        v.counters.countCacheHits(),
 		CacheMissCount:       v.counters.cacheMisses.Load(),
 		FetchedBlockCount:    v.counters.fetchedBlocks.Load(),
 		FetchCount:           v.counters.fetches.Load(),
