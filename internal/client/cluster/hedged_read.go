@@ -23,8 +23,6 @@ const (
 	// The estimate of the median moves by 1/medianStepDivisor with each read, between minMedianReadLatency and timing.MaxMedianReadLatency.
 	medianStepDivisor    = 16
 	minMedianReadLatency = timing.ReadHedgeDelay / hedgeLatencyFactor
-	// A node in the client's zone is avoided only after maxMissedLocalReadCount consecutive misses, since all others are further away.
-	maxMissedLocalReadCount = 8
 )
 
 // ErrNoCopy reports that every node of a HedgedRead has answered, and that each copy is corrupt or missing.
@@ -48,6 +46,7 @@ func (m *medianLatency) addSample(latency time.Duration) {
 
 // HedgedRead is a request that any one of nodes can answer.
 type HedgedRead struct {
+	// Nodes is in the order of preference. ReadFromAny reorders it.
 	Nodes        []placement.NodeID
 	TrafficClass transport.TrafficClass
 	HedgeDelay   time.Duration
@@ -60,20 +59,8 @@ type HedgedRead struct {
 
 // ReadFromAny asks one node after another, each after a failure or the hedge delay, until an answer passes the check.
 func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) error {
-	now, startTime := c.Clock(), time.Now()
-	getRank := func(node placement.NodeID) time.Duration {
-		p := view.GetPeer(node)
-		return max(time.Duration(p.readAvoidanceEnd.Load())-now, 0) + p.Appends.GetPenalty()/timing.PollInterval*timing.PollInterval
-	}
-	getDistance := func(node placement.NodeID) int {
-		if view.IsLocal(node) && view.GetNode(node).IsUp {
-			return 0
-		}
-		return 1
-	}
-	slices.SortStableFunc(read.Nodes, func(left, right placement.NodeID) int {
-		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(getDistance(left), getDistance(right)))
-	})
+	startTime := c.Clock()
+	view.sortForRead(read.Nodes, startTime)
 	collector := fanout.NewCollector(len(read.Nodes))
 	collector.Check = read.Check
 	// The caller is usually locked to its thread, for which a signal is cheaper than the collector's channel.
@@ -108,10 +95,11 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		}
 	}
 	if len(collector.Successes) > 0 {
+		now := c.Clock()
 		if read.TrafficClass == transport.ClassRead {
-			c.readLatency.addSample(time.Since(startTime))
+			c.readLatency.addSample(now - startTime)
 		}
-		c.recordMissedReads(view, read.Nodes, collector.Successes[0].Node)
+		view.recordRead(read.Nodes, collector.Successes[0].Node, startTime, now)
 		return nil
 	}
 	isFinal := func(failure fanout.Response) bool {
@@ -128,16 +116,4 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		return permanentError{err}
 	}
 	return err
-}
-
-// recordMissedReads makes the next reads avoid the nodes that were asked before responder.
-func (c *Client) recordMissedReads(view *View, nodes []placement.NodeID, responder placement.NodeID) {
-	for _, node := range nodes[:slices.Index(nodes, responder)] {
-		if p := view.GetPeer(node); !view.IsLocal(node) || p.missedReadCount.Add(1) >= maxMissedLocalReadCount {
-			p.readAvoidanceEnd.Store(int64(c.Clock() + timing.ReadAvoidanceDuration))
-		}
-	}
-	if count := &view.GetPeer(responder).missedReadCount; count.Load() != 0 {
-		count.Store(0)
-	}
 }

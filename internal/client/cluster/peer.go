@@ -28,10 +28,7 @@ type Peer struct {
 	MissesAppends atomic.Bool
 	// MissesBatches is set while checkpoints wait only briefly for the node.
 	MissesBatches atomic.Bool
-	// readAvoidanceEnd is the client time until which reads prefer other replicas.
-	readAvoidanceEnd atomic.Int64
-	// missedReadCount counts the consecutive reads that another node has answered in place of this one.
-	missedReadCount atomic.Int32
+	reads         readHealth
 	// AppendLatencies has each acknowledgement of a small frame, also one that came too late for its quorum.
 	AppendLatencies latency.Histogram
 }

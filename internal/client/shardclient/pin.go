@@ -39,7 +39,7 @@ type Pin struct {
 func PinShard(ctx context.Context, client *cluster.Client, shardName string, shard placement.ShardIndex) (*Pin, error) {
 	p := &Pin{cluster: client, name: shardName, shard: shard, id: client.GenerateToken(), versions: make(map[placement.NodeID]wire.PinnedVersion)}
 	err := client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
-		holders := view.GetShardGroup(shardName, shard).ListShardHolders()
+		holders := view.GetShardGroup(shardName, shard).AppendReadOrder(nil, shard)
 		p.mutex.Lock()
 		for _, node := range holders {
 			if !slices.Contains(p.receivers, node) {

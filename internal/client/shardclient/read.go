@@ -53,7 +53,7 @@ func (c *Client) ReadBlocks(ctx context.Context, read BlockRead, verify func(*wi
 	name, shard := c.getShardName(), c.lease.Layout.GetShard(read.FirstBlock)
 	attempt := func(ctx context.Context, view *cluster.View) error {
 		group := view.GetShardGroup(name, shard)
-		holders := group.ListShardHolders()
+		holders := group.AppendReadOrder(nil, shard)
 		if err := c.checkMajorityReachable(ctx, view, holders); err != nil {
 			return err
 		}

@@ -17,7 +17,8 @@ func (c *Client) ListRecentBlocks(ctx context.Context, shard placement.ShardInde
 	defer cancel()
 	view, request := c.cluster.GetView(), &wire.ListRecentBlocks{Route: wire.Route{Name: c.getShardName()}, Shard: shard}
 	_ = c.cluster.ReadFromAny(ctx, view, cluster.HedgedRead{ // The list only saves round trips.
-		Nodes: view.GetShardGroup(request.Name, shard).ListShardHolders(), TrafficClass: transport.ClassRead, IsPrefetch: true, HedgeDelay: timing.RecentBlocksTimeout,
+		Nodes:        view.GetShardGroup(request.Name, shard).AppendReadOrder(nil, shard),
+		TrafficClass: transport.ClassRead, IsPrefetch: true, HedgeDelay: timing.RecentBlocksTimeout,
 		BuildRequest: func(placement.NodeID) wire.Message { return request },
 		IsSuperseded: func(fanout.Response) bool { return false },
 		Check: func(response *fanout.Response) error {

@@ -139,7 +139,7 @@ const (
 	ChunkReadSlotTimeout = 2 * time.Second
 	// MaxMedianReadLatency bounds the estimate that lengthens those delays while all reads are slow.
 	MaxMedianReadLatency = 150 * time.Millisecond
-	// ReadAvoidanceDuration is how long reads prefer other replicas to one whose read a hedge has superseded.
+	// ReadAvoidanceDuration bounds the time for which reads prefer other replicas to one whose reads hedges keep superseding.
 	ReadAvoidanceDuration = time.Second
 )
 
