@@ -12,12 +12,13 @@ import (
 
 // An entry has a manifest, and version 2, only if its shard has run files, has taken part in a fork, or is being replaced.
 // Version 3 has the fields of version 2. It stops a release that would delete a shard file with a random generation as invalid.
-// Version 4 adds CopiedSerial, and is only that of a copy.
+// Version 4 adds CopiedSerial, and is only that of a copy. Version 5 adds the IndexEnd of run files, and is that of a shard with any.
 const (
 	entryFormatVersion           = 1
 	manifestEntryFormatVersion   = 2
 	generationEntryFormatVersion = 3
 	copyEntryFormatVersion       = 4
+	runsEntryFormatVersion       = 5
 )
 
 // header is the durable state of a replica.
@@ -59,15 +60,17 @@ type entry struct {
 func (e *entry) CodeFields(c *codec.Codec) {
 	formatVersion := uint8(entryFormatVersion)
 	switch {
+	case !e.RunFiles.isEmpty():
+		formatVersion = runsEntryFormatVersion
 	case e.CopiedSerial != 0:
 		formatVersion = copyEntryFormatVersion
 	case e.FileGeneration >= minRandomGeneration:
 		formatVersion = generationEntryFormatVersion
-	case !e.RunFiles.isEmpty() || e.FileID != 0 || e.Replacement != 0:
+	case e.FileID != 0 || e.Replacement != 0:
 		formatVersion = manifestEntryFormatVersion
 	}
-	if codec.CodeInteger(c, &formatVersion); formatVersion < entryFormatVersion || formatVersion > copyEntryFormatVersion {
-		c.Reject("shard log entry has format version %d, expected %d to %d", formatVersion, entryFormatVersion, copyEntryFormatVersion)
+	if codec.CodeInteger(c, &formatVersion); formatVersion < entryFormatVersion || formatVersion > runsEntryFormatVersion {
+		c.Reject("shard log entry has format version %d, expected %d to %d", formatVersion, entryFormatVersion, runsEntryFormatVersion)
 	}
 	codec.CodeString(c, &e.Name)
 	codec.CodeInteger(c, &e.Shard)
@@ -82,7 +85,7 @@ func (e *entry) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &e.FileExtent)
 	codec.CodeBool(c, &e.IsDropped)
 	if formatVersion >= manifestEntryFormatVersion {
-		e.RunFiles.CodeFields(c)
+		e.RunFiles.codeReferences(c, formatVersion)
 		codec.CodeInteger(c, &e.FileID)
 		codeImageReference(c, &e.Image)
 		codec.CodeInteger(c, &e.Replacement)
@@ -108,7 +111,7 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 	if shard.endsReplacement(&record.header) {
 		record.Replacement = replacementFolded
 	}
-	const maxFieldsSize = 352
+	const maxFieldsSize = 384
 	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
 	location, sequence, err := appendEntry(encoding)
 	for errors.Is(err, wal.ErrOverloaded) {
@@ -150,11 +153,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	if next.AppliedLSN != shard.header.AppliedLSN {
 		shard.extent = shard.countSlots(next.BlockCount)
 	}
-	for level, reference := range next.RunFiles {
-		if reference.ID == 0 && shard.header.RunFiles[level].ID != 0 {
-			shard.runIndexes[level].Store(nil)
-		}
-	}
+	shard.publishRunIndexes(next.RunFiles)
 	if next.FileExtent == 0 || next.RunFiles != shard.header.RunFiles || next.Image != shard.header.Image {
 		shard.closePointReadFile() // An open file would keep its space after the removal.
 	}

@@ -153,7 +153,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	if isNew {
 		file, err = s.createOwnFile(shard.key, state)
 	} else {
-		file, err = s.openFile(shard, state, disk.OpenRandom)
+		file, err = s.openFoldedFiles(shard, *state)
 	}
 	if err != nil {
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
@@ -184,6 +184,26 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	return nil
 }
 
+// openFoldedFiles is openFile with run files whose reads bypass the page cache, since a merge reads them once.
+func (s *Store) openFoldedFiles(shard *shard, state header) (*shardFile, error) {
+	references := state.RunFiles
+	state.RunFiles = manifest{}
+	file, err := s.openFile(shard, &state, disk.OpenRandom)
+	if err != nil {
+		return nil, err
+	}
+	for level, reference := range references {
+		if reference.ID == 0 {
+			continue
+		}
+		if file.runFiles[level], err = s.openRunFile(shard, level, reference, disk.OpenUnbuffered); err != nil {
+			file.closeFile()
+			return nil, s.reportOpenError(shard, err)
+		}
+	}
+	return file, nil
+}
+
 // createOwnFile creates the shard file of state, and may change its FileID.
 func (s *Store) createOwnFile(key Key, state *header) (*shardFile, error) {
 	// The choice is repeatable, so that the next attempt replaces what a failed one has left.
@@ -201,34 +221,32 @@ func (s *Store) createOwnFile(key Key, state *header) (*shardFile, error) {
 
 // executePlan writes the deltas of w below end, and replaces the files of plan in state.RunFiles.
 func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, pace *pacer) error {
-	w.excludeLevels(plan.firstLevel)
+	keptRuns := plan.listKeptRuns(w.file)
+	w.excludeOldestRuns(len(keptRuns))
 	w.writesWholeTables = !plan.isAppend
-	for level := range w.runReaders {
-		w.runReaders[level].minReadSize = sequentialIOSize
+	for position := range w.runReaders {
+		w.runReaders[position].minReadSize = sequentialIOSize
 	}
 	if !plan.writesRunFile {
 		clear(state.RunFiles[plan.firstLevel:])
 		return s.writeWindows(w, end, nil, pace)
 	}
-	var unmerged *runIndex
-	if plan.firstLevel == newerLevel {
-		unmerged = w.file.runFiles[olderLevel].index
-	}
-	m := s.borrowMerger(state, unmerged, pace)
+	m := s.mergers.Get().(*merger)
 	defer s.returnMerger(m)
-	m.writesWholeWindows = plan.writesWholeWindows
-	// The incomplete reference lets the caller remove the file after a failure.
-	state.RunFiles[plan.firstLevel] = m.output.index.reference
+	m.output.startRun(state, plan, pace)
+	m.fileExtent, m.keptRuns, m.writesWholeWindows = state.FileExtent, keptRuns, plan.writesWholeWindows
+	// The incomplete reference lets the caller remove a new file after a failure.
+	state.RunFiles[plan.firstLevel] = m.output.result.reference
 	if err := s.writeWindows(w, end, m, pace); err != nil {
 		return err
 	}
-	index, err := m.output.finishFile()
+	index, err := m.output.finishRun()
 	if err != nil {
 		return err
 	}
 	if clear(state.RunFiles[plan.firstLevel:]); index != nil {
 		state.RunFiles[plan.firstLevel] = index.reference
-		w.shard.runIndexes[plan.firstLevel].Store(index)
+		w.shard.unpublishedRunIndex.Store(index)
 	}
 	return nil
 }

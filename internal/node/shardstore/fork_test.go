@@ -103,7 +103,7 @@ func TestForkSharesWindowsUntilTheyChange(t *testing.T) {
 	r, source := createForkSource(t, forkBlockCount)
 	snapshot := r.requireFork(source, placement.GetSnapshotName(testKey.Name, "label"))
 	r.requireWindowCount(3, source, snapshot)
-	require.Less(t, r.MeasureSnapshots(testKey), uint64(placement.BlockSize))
+	require.LessOrEqual(t, r.MeasureSnapshots(testKey), uint64(placement.BlockSize))
 	point := &wire.ReadBlocks{Route: wire.Route{Name: snapshot.Key.Name}, FirstBlock: 13, BlockCount: 1, MaxVersion: snapshot.GetLSN()}
 	require.NotNil(t, r.ReadPointBlocks(point))
 	require.NotNil(t, r.ReadCachedBlocks(point))

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 )
 
@@ -11,8 +12,8 @@ type merger struct {
 	output runWriter
 	// fileExtent is that of the header. Blocks from there on extend the shard file.
 	fileExtent slot
-	// unmerged is the index of the older run file if the fold keeps that file.
-	unmerged *runIndex
+	// keptRuns are the stored runs that the fold does not merge.
+	keptRuns []*runIndex
 	// writesWholeWindows is that of the foldPlan.
 	writesWholeWindows bool
 
@@ -23,23 +24,12 @@ type merger struct {
 }
 
 func newMerger() *merger {
-	return &merger{output: runWriter{buffer: make([]byte, 0, sequentialIOSize+4*runPageSize)}}
-}
-
-func (s *Store) borrowMerger(state *header, unmerged *runIndex, pace *pacer) *merger {
-	m := s.mergers.Get().(*merger)
-	id := max(uint64(s.log.GetEnd()), state.RunFiles[olderLevel].ID, state.RunFiles[newerLevel].ID) + 1
-	m.output = runWriter{
-		store: s, path: s.getPath(getRunFileName(pace.shard.key, id)), pace: *pace,
-		index: runIndex{reference: runReference{ID: id}}, buffer: m.output.buffer[:0],
-	}
-	m.fileExtent, m.unmerged = state.FileExtent, unmerged
-	return m
+	return &merger{output: runWriter{buffer: disk.AllocateAligned(runBufferSize)}}
 }
 
 func (s *Store) returnMerger(m *merger) {
 	m.output.file.closeFile()
-	m.output, m.unmerged = runWriter{buffer: m.output.buffer}, nil
+	m.output, m.keptRuns = runWriter{buffer: m.output.buffer}, nil
 	clear(m.merged[:cap(m.merged)])
 	s.mergers.Put(m)
 }
@@ -50,10 +40,13 @@ func (m *merger) divertDeltas(w *window) error {
 	if err != nil {
 		return err
 	}
-	// A delta in the file that stays would apply on top of the newer block.
-	shadowed := m.unmerged.getWindow(w.first)
+	// A delta in a run that stays would apply on top of the newer block.
+	var shadowed runWindow
+	for _, kept := range m.keptRuns {
+		shadowed.addWindow(kept.getWindow(w.first))
+	}
 	// Large deltas wait for a merge of both files, where they share table writes and flushes. In a frozen window one would copy all blocks.
-	writesLargeDeltas := m.unmerged == nil && w.file.findFrozenFile(w.first) == nil
+	writesLargeDeltas := len(m.keptRuns) == 0 && w.file.findFrozenFile(w.first) == nil
 	isBlockDue := func(change overlayDelta) bool {
 		return change.slot >= m.fileExtent || writesLargeDeltas && len(change.Ranges) >= largeDeltaSize
 	}

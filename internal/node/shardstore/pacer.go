@@ -47,17 +47,22 @@ func (p *pacer) admitWrite(file *shardFile, size int) error {
 	return nil
 }
 
-// flushBurst flushes file, and then pauses all folds in proportion to the duration of the flush.
+// flushBurst ends the current burst.
 func (p *pacer) flushBurst(file *shardFile) error {
 	p.cost = 0
+	return p.runFlush(func() error { return p.store.checkFlush(file.Sync()) })
+}
+
+// runFlush calls flush, and then pauses all folds in proportion to its duration.
+func (p *pacer) runFlush(flush func() error) error {
 	dutyCycle := p.getDutyCycle()
 	if dutyCycle >= 1 {
-		return p.store.checkFlush(file.Sync())
+		return flush()
 	}
 	p.store.pauseLock.acquire()
 	defer p.store.pauseLock.release()
 	start := time.Now()
-	if err := p.store.checkFlush(file.Sync()); err != nil {
+	if err := flush(); err != nil {
 		return err
 	}
 	return clock.Sleep(p.ctx, min(time.Duration(float64(time.Since(start))*(1/dutyCycle-1)), maxPause))

@@ -36,10 +36,23 @@ type foldPlan struct {
 	firstLevel int
 	// writesRunFile permits a new file at firstLevel. Otherwise all deltas go to the shard file.
 	writesRunFile bool
+	// reusedFile, unless it is nil, is the newer run file, which stays. The fold replaces all but its first keptRunCount
+	// runs by one of at most maxRunSize bytes.
+	reusedFile   *runFileIndex
+	keptRunCount int
+	maxRunSize   int64
 	// writesWholeWindows keeps the deltas of a window together, in the shard file if one of them is due.
 	writesWholeWindows bool
 	// isAppend says that the shard may have blocks beyond the written ones, whose table entries must stay.
 	isAppend bool
+}
+
+// listKeptRuns returns the stored runs of file that the fold does not merge. They precede all others.
+func (p *foldPlan) listKeptRuns(file *shardFile) (runs []*runIndex) {
+	for _, opened := range file.runFiles[:p.firstLevel] {
+		runs = append(runs, opened.index.listRuns()...)
+	}
+	return append(runs, p.reusedFile.listRuns()[:p.keptRunCount]...)
 }
 
 // planFold chooses the plan for a fold of runs into a shard that has state and extent.

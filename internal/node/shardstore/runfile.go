@@ -7,26 +7,31 @@ import (
 	"math"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
-// A run file is immutable, and has at most one delta per slot, in ascending order:
+// A run file holds one or more stored runs, each at a multiple of runPageSize. A stored run is immutable, and has at most
+// one delta per slot, in ascending order:
 //
-//	file:   page... | runIndex
+//	run:    page... | zeros | runIndex, which ends at a multiple of runPageSize
 //	page:   checksum (8 bytes) | size of the rest of the previous page's last record (2 bytes) | payload
 //	record: stamp (uvarint) | block delta, with the slot as its index
 //
 // The payloads together are the records. Every page but the last has runPageSize bytes, so a point read mostly transfers one
-// page of the disk. Integers are little-endian. A page's checksum is computePageChecksum. The manifest holds that of the index.
+// page of the disk. Integers are little-endian. A page's checksum is runIndex.computePageChecksum.
+//
+// The manifest has the location and the checksum of the newest run's index, and that index has those of the other live runs.
+// A later run may overwrite all other bytes. A file of version 2 is a single run, without the zeros.
 const (
-	runFormatVersion = 2
-	runPageSize      = disk.Alignment
-	pageChecksumSize = 8
-	pageHeaderSize   = pageChecksumSize + 2
+	singleRunFormatVersion = 2
+	runFormatVersion       = 3
+	runPageSize            = disk.Alignment
+	pageChecksumSize       = 8
+	pageHeaderSize         = pageChecksumSize + 2
 )
+
+func alignToPage(offset int64) int64 { return (offset + runPageSize - 1) / runPageSize * runPageSize }
 
 // The levels of a manifest, in the order in which their deltas apply.
 const (
@@ -41,10 +46,11 @@ type manifest [levelCount]runReference
 // runReference identifies the content of a run file. The zero value means no file.
 type runReference struct {
 	// ID is at least the end of the log at the file's creation, so no two manifests disagree about a name.
-	ID            uint64
-	Size          int64
-	IndexOffset   int64
-	IndexChecksum uint64
+	ID uint64
+	// Size is the least size of the file. An interrupted fold can leave more.
+	Size int64
+	// indexLocation is that of the newest run.
+	indexLocation
 	// End is the end of the slots in the file. It is at most the header's FileExtent.
 	End slot
 	// SharedName is set for a file that a fork has taken from another shard. Stamp then replaces its stamps.
@@ -59,8 +65,13 @@ func (r *runReference) getFileName(key Key) string {
 	return getRunFileName(key, r.ID)
 }
 
-// CodeFields implements codec.Value.
-func (m *manifest) CodeFields(c *codec.Codec) {
+// isSameUse reports whether both references count as one use of one file, whichever of its runs are live.
+func (r *runReference) isSameUse(other runReference) bool {
+	return r.ID == other.ID && r.SharedName == other.SharedName && r.Stamp == other.Stamp
+}
+
+// codeReferences codes the manifest of an entry with formatVersion.
+func (m *manifest) codeReferences(c *codec.Codec, formatVersion uint8) {
 	for level := range m {
 		reference := &m[level]
 		codec.CodeInteger(c, &reference.ID)
@@ -70,6 +81,11 @@ func (m *manifest) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &reference.End)
 		if codec.CodeString(c, &reference.SharedName); reference.SharedName != "" {
 			codec.CodeInteger(c, &reference.Stamp)
+		}
+		if formatVersion >= runsEntryFormatVersion {
+			codec.CodeInteger(c, &reference.IndexEnd)
+		} else if c.IsDecoding() {
+			reference.IndexEnd = reference.Size
 		}
 	}
 }
@@ -81,7 +97,7 @@ func (m *manifest) getEnd() slot { return max(m[olderLevel].End, m[newerLevel].E
 // listFileNames returns the names of the files that m has and excluded lacks.
 func (m *manifest) listFileNames(key Key, excluded manifest) (names []string) {
 	for _, reference := range m {
-		if reference.ID != 0 && !slices.Contains(excluded[:], reference) {
+		if reference.ID != 0 && !slices.ContainsFunc(excluded[:], reference.isSameUse) {
 			names = append(names, reference.getFileName(key))
 		}
 	}
@@ -90,81 +106,36 @@ func (m *manifest) listFileNames(key Key, excluded manifest) (names []string) {
 
 func getRunFileName(key Key, id uint64) string { return fmt.Sprintf("%s.%x.run", getFileName(key), id) }
 
-// computePageChecksum also detects a page from another file or offset.
-func computePageChecksum(page []byte, path string, offset int64) uint64 {
-	return xxh3.Hash(page[pageChecksumSize:]) ^ xxh3.HashStringSeed(path, uint64(offset))
-}
-
-// runIndex is the part of a run file that stays in memory.
-type runIndex struct {
-	// reference is not encoded.
+// runFileIndex is the part of a run file that stays in memory. It is immutable.
+type runFileIndex struct {
 	reference runReference
-	// pageSlots has the slot of the record that holds the first byte of each page.
-	pageSlots []slot
-	// windows are those with a delta, in ascending order.
-	windows []runWindow
+	// runs are the live ones, oldest first.
+	runs []*runIndex
 }
 
-type runWindow struct {
-	first    slot
-	maxStamp uint64
-	bitmap   [windowSize / 64]uint64
-}
-
-// CodeFields implements codec.Value.
-func (x *runIndex) CodeFields(c *codec.Codec) {
-	formatVersion := uint8(runFormatVersion)
-	if codec.CodeInteger(c, &formatVersion); formatVersion != runFormatVersion {
-		c.Reject("run file has format version %d, expected %d", formatVersion, runFormatVersion)
+// listRuns accepts a nil index.
+func (x *runFileIndex) listRuns() []*runIndex {
+	if x == nil {
+		return nil
 	}
-	codec.CodeSlice(c, &x.pageSlots, codec.CodeInteger[slot])
-	codec.CodeSlice(c, &x.windows, func(c *codec.Codec, w *runWindow) {
-		codec.CodeInteger(c, &w.first)
-		codec.CodeInteger(c, &w.maxStamp)
-		for index := range w.bitmap {
-			codec.CodeInteger(c, &w.bitmap[index])
+	return x.runs
+}
+
+// findGap returns the lowest offset from which size bytes overlap no live run, and the end of that gap.
+func (x *runFileIndex) findGap(size int64) (offset, end int64) {
+	for _, live := range slices.SortedFunc(slices.Values(x.runs), func(a, b *runIndex) int { return cmp.Compare(a.offset, b.offset) }) {
+		if offset+size <= live.offset {
+			return offset, live.offset
 		}
-	})
-}
-
-// findNextWindow returns the first window that starts at or after first, or else an empty one at the maximum slot. x may be nil.
-func (x *runIndex) findNextWindow(first slot) runWindow {
-	if x != nil {
-		windowIndex, _ := slices.BinarySearchFunc(x.windows, first, func(w runWindow, target slot) int { return cmp.Compare(w.first, target) })
-		if windowIndex < len(x.windows) {
-			return x.windows[windowIndex]
-		}
+		offset = live.IndexEnd
 	}
-	return runWindow{first: math.MaxUint32}
-}
-
-// getWindow returns the window of a slot, which is empty if the file has no delta in it. x may be nil.
-func (x *runIndex) getWindow(index slot) runWindow {
-	if found := x.findNextWindow(index - index%windowSize); found.first <= index {
-		return found
-	}
-	return runWindow{}
-}
-
-func (w *runWindow) addSlot(index slot) { w.bitmap[index%windowSize/64] |= 1 << (index % 64) }
-
-func (w *runWindow) hasSlot(index slot) bool { return w.bitmap[index%windowSize/64]>>(index%64)&1 != 0 }
-
-// narrowSpan removes the slots without a delta from both ends of blocks.
-func (w *runWindow) narrowSpan(blocks span) span {
-	for blocks.first < blocks.end && !w.hasSlot(blocks.first) {
-		blocks.first++
-	}
-	for blocks.first < blocks.end && !w.hasSlot(blocks.end-1) {
-		blocks.end--
-	}
-	return blocks
+	return offset, math.MaxInt64
 }
 
 // runFile is an open run file, or the zero value.
 type runFile struct {
 	file  *shardFile
-	index *runIndex
+	index *runFileIndex
 }
 
 // openRunFile reads the file's index unless the shard has it in memory.
@@ -174,12 +145,12 @@ func (s *Store) openRunFile(shard *shard, level int, reference runReference, fla
 		return runFile{}, err
 	}
 	size, err := file.GetSize()
-	if err == nil && size != reference.Size {
-		err = fmt.Errorf("%w: %s has %d bytes, expected %d", errInvalidFile, file.path, size, reference.Size)
+	if err == nil && size < reference.Size {
+		err = fmt.Errorf("%w: %s has %d bytes, expected at least %d", errInvalidFile, file.path, size, reference.Size)
 	}
-	index := shard.runIndexes[level].Load()
-	if err == nil && (index == nil || index.reference != reference) {
-		index, err = readRunIndex(file, reference)
+	index := shard.findRunFileIndex(level, reference)
+	if err == nil && index == nil {
+		index, err = readRunFileIndex(file, reference)
 		shard.runIndexes[level].Store(index)
 	}
 	if err != nil {
@@ -188,22 +159,38 @@ func (s *Store) openRunFile(shard *shard, level int, reference runReference, fla
 	return runFile{file, index}, nil
 }
 
-func readRunIndex(file *shardFile, reference runReference) (*runIndex, error) {
-	data := make([]byte, reference.Size-reference.IndexOffset)
-	if err := file.readPadded(data, reference.IndexOffset); err != nil {
+// findRunFileIndex returns nil unless the index of reference is in memory.
+func (h *shard) findRunFileIndex(level int, reference runReference) *runFileIndex {
+	for _, index := range []*runFileIndex{h.runIndexes[level].Load(), h.unpublishedRunIndex.Load()} {
+		if index != nil && index.reference == reference {
+			return index
+		}
+	}
+	return nil
+}
+
+// publishRunIndexes keeps only the indexes of next in memory, once it replaces the header's manifest. The caller holds mutex.
+func (h *shard) publishRunIndexes(next manifest) {
+	if next != h.header.RunFiles {
+		for level, reference := range next {
+			h.runIndexes[level].Store(h.findRunFileIndex(level, reference))
+		}
+		h.unpublishedRunIndex.Store(nil)
+	}
+}
+
+func readRunFileIndex(file *shardFile, reference runReference) (*runFileIndex, error) {
+	newest, err := readRunIndex(file, reference, reference.indexLocation)
+	if err != nil {
 		return nil, err
 	}
-	if checksum := xxh3.Hash(data); checksum != reference.IndexChecksum {
-		return nil, fmt.Errorf("%w: the index of %s has checksum %x, expected %x", errInvalidFile, file.path, checksum, reference.IndexChecksum)
+	runs := make([]*runIndex, len(newest.earlierRuns))
+	for position, location := range newest.earlierRuns {
+		if runs[position], err = readRunIndex(file, reference, location); err != nil {
+			return nil, err
+		}
 	}
-	index := &runIndex{reference: reference}
-	if err := codec.DecodeValue(data, index); err != nil {
-		return nil, fmt.Errorf("decode the index of %s: %w", file.path, err)
-	}
-	for position := range index.windows {
-		index.windows[position].maxStamp = cmp.Or(reference.Stamp, index.windows[position].maxStamp)
-	}
-	return index, nil
+	return &runFileIndex{reference, append(runs, newest)}, nil
 }
 
 // evictRunIndexes makes the next read load and verify the indexes of the shard's run files.

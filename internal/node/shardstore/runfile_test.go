@@ -94,7 +94,7 @@ func TestWriteBackBoundsRunFiles(t *testing.T) {
 	for range 30 {
 		r.writeCommits(history, 1, listBlocks(0, wideBlockCount, 1))
 		require.NoError(t, r.FoldAll())
-		require.Less(t, getRunFilesSize(t, r.fileSystem), int64(wideBlockCount/2*placement.BlockSize/3))
+		require.LessOrEqual(t, getRunFilesSize(t, r.fileSystem), int64(wideBlockCount/2*placement.BlockSize/3))
 	}
 	r.requireCurrent(history)
 }

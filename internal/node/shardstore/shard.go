@@ -75,7 +75,9 @@ type shard struct {
 	isInDescriptorCache bool
 
 	// runIndexes caches the index of each file of header.RunFiles from its first use on.
-	runIndexes [levelCount]atomic.Pointer[runIndex]
+	runIndexes [levelCount]atomic.Pointer[runFileIndex]
+	// unpublishedRunIndex is that of the file which a fold has written, until a header names it.
+	unpublishedRunIndex atomic.Pointer[runFileIndex]
 
 	// isScheduled is set from the selection of the shard for a background fold until the end of that.
 	isScheduled atomic.Bool

@@ -36,8 +36,8 @@ type window struct {
 	// begun is the highest valid stamp. A higher one means that the log has lost entries.
 	begun   uint64
 	overlay overlay
-	// runReaders supply the deltas that precede those of overlay.
-	runReaders [levelCount]runReader
+	// runReaders supply the deltas that precede those of overlay, oldest first.
+	runReaders []runReader
 	// reportsDamage is false if a block that fails its checksum may be intact on disk.
 	reportsDamage bool
 	// writesWholeTables makes a write load its window from the first slot, and clear the table entries beyond the span.
@@ -78,8 +78,8 @@ func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas
 	w := s.windows.Get().(*window)
 	w.shard, w.file, w.begun, w.overlay, w.reportsDamage = shard, file, begun, deltas, true
 	if file != nil {
-		for level, opened := range file.runFiles {
-			w.runReaders[level].setFile(opened, file.isCachedOnly)
+		for _, opened := range file.runFiles {
+			w.addRunReaders(opened)
 		}
 	}
 	return w
@@ -88,32 +88,48 @@ func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas
 func (s *Store) returnWindow(w *window) {
 	w.shard, w.file, w.overlay, w.frozen = nil, nil, nil, nil
 	w.copiedWindows.SetUint64(0)
-	w.excludeLevels(levelCount)
+	w.excludeOldestRuns(len(w.runReaders))
 	clear(w.deltas)
+	clear(w.storedDeltas)
 	s.windows.Put(w)
 }
 
-// excludeLevels makes the window ignore the run files below endLevel.
-func (w *window) excludeLevels(endLevel int) {
-	for level := range endLevel {
-		w.runReaders[level].setFile(runFile{}, false)
+// addRunReaders reuses the memory of earlier readers.
+func (w *window) addRunReaders(source runFile) {
+	for _, stored := range source.index.listRuns() {
+		w.runReaders = slices.Grow(w.runReaders, 1)[:len(w.runReaders)+1]
+		r := &w.runReaders[len(w.runReaders)-1]
+		*r = runReader{file: *source.file, index: stored, buffer: r.buffer[:0], decoder: r.decoder}
+		r.file.isCachedOnly = w.file.isCachedOnly
 	}
+}
+
+// excludeOldestRuns makes the window ignore the first count stored runs.
+func (w *window) excludeOldestRuns(count int) {
+	readers := w.runReaders
+	for position := range readers {
+		if position < count {
+			readers[position].file, readers[position].index = shardFile{}, nil
+		} else if count > 0 {
+			readers[position-count], readers[position] = readers[position], readers[position-count]
+		}
+	}
+	w.runReaders = readers[:len(readers)-count]
 }
 
 // findNextSlot returns a slot at or before the next delta and in its window, or the maximum slot.
 // It ignores the windows of run files that start before first.
 func (w *window) findNextSlot(first slot) slot {
 	next := w.overlay.getNextSlot()
-	for level := range w.runReaders {
-		next = min(next, w.runReaders[level].index.findNextWindow(first).first)
+	for position := range w.runReaders {
+		next = min(next, w.runReaders[position].index.findNextWindow(first).first)
 	}
 	return next
 }
 
 // getBuffer returns reusable room for the window's content.
 func (w *window) getBuffer() []byte {
-	size := w.getSize() * blockSize
-	w.buffer = slices.Grow(w.buffer[:0], size)[:size]
+	w.buffer = resizeAligned(w.buffer, w.getSize()*blockSize)
 	return w.buffer
 }
 
@@ -128,8 +144,8 @@ func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
 func (w *window) loadChanges(blocks span, since uint64) {
 	isChanged := func(block *windowBlock) bool { return block.checksum == 0 || block.stamp > since }
 	var maxStamp uint64
-	for level := range w.runReaders {
-		maxStamp = max(maxStamp, w.runReaders[level].index.getWindow(blocks.first).maxStamp)
+	for position := range w.runReaders {
+		maxStamp = max(maxStamp, w.runReaders[position].index.getWindow(blocks.first).maxStamp)
 	}
 	w.loadOverlay(blocks)
 	w.selectBlocks(isChanged)
@@ -150,12 +166,15 @@ func (w *window) loadOverlay(blocks span) {
 
 // loadRunFiles inserts the deltas of the run files before w.deltas.
 func (w *window) loadRunFiles() {
-	w.storedDeltas = w.storedDeltas[:0]
-	for level := range w.runReaders {
-		w.storedDeltas = w.runReaders[level].appendDeltas(w.storedDeltas, w.span)
-		w.readErr = cmp.Or(w.runReaders[level].readErr, w.readErr)
+	clear(w.storedDeltas)
+	stored := w.storedDeltas[:0]
+	for position := range w.runReaders {
+		stored = w.runReaders[position].appendDeltas(stored, w.span)
+		w.readErr = cmp.Or(w.runReaders[position].readErr, w.readErr)
 	}
-	w.deltas = slices.Insert(w.deltas, 0, w.storedDeltas...)
+	if w.storedDeltas = stored; len(stored) > 0 {
+		w.deltas, w.storedDeltas = append(stored, w.deltas...), w.deltas
+	}
 }
 
 // selectBlocks describes each block by w.deltas or else the table, and selects those that satisfy predicate.
