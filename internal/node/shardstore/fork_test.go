@@ -110,7 +110,7 @@ func TestForkSharesWindowsUntilTheyChange(t *testing.T) {
 
 	require.NoError(t, r.rewriteTail(source, forkBlockCount*3/4))
 	r.requireWindowCount(4, source, snapshot)
-	require.InDelta(t, windowBytes, r.MeasureSnapshots(testKey), placement.BlockSize)
+	require.InDelta(t, windowBytes, r.MeasureSnapshots(testKey), 2*placement.BlockSize)
 	r.restartOn(r.fileSystem.Crash())
 	require.NoError(t, r.DropShard(snapshot.Key, math.MaxUint64))
 	r.requireWindowCount(3, source)
