@@ -1,13 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,14 +14,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-var faultSignals = map[string]syscall.Signal{faultPause: syscall.SIGSTOP, faultKill: syscall.SIGKILL}
-
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run SHAPE [-- FLAGS OF picket cluster up]",
 		Short: "Measure a load on a new cluster on this machine, and verify every database",
 		Long:  "Measure a load on a new cluster in $TMPDIR or /var/tmp, and verify every database.\n\n" + describeShapes(),
 		Example: `  fleet run server --fault pause
+  fleet run large --rate 50 --fault kill --fault restart
   fleet run slice --phase '' --phase '--rate 50' --phase '--rate 50 --journal-mode wal' --json slice.json
   fleet run slice --driver --rate 50 --process-skew 0.5 --bin ../previous/bin -- --nodes 6`,
 		Args: cobra.MinimumNArgs(1),
@@ -30,19 +28,20 @@ func newRunCommand() *cobra.Command {
 	flags, printReports := addShapeFlags(command), addReportFlag(command)
 	command.Flags().BoolVar(&flags.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
 	command.Flags().IntVar(&flags.ConnectionCount, "connections", 0, "connections to each database, which share its arrivals (default one)")
-	fault := command.Flags().String("fault", "", "repeat the last phase while its busiest node has this `fault`: pause, kill, or the directory of a cgroup to move it to")
+	faults := command.Flags().StringArray("fault", nil, "repeat the last phase while its busiest node has this `fault`: pause, kill, restart, wipe (restart it empty), "+
+		"or the directory of a cgroup to move it to; each further --fault adds a phase for the same node")
 	nodeCgroup := command.Flags().String("node-cgroup", "", "move all nodes to the cgroup with this `directory`, to limit their page cache")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		phases, err := flags.listPhases(arguments[0])
 		if err != nil {
 			return err
 		}
-		if *fault != "" {
-			if _, err := os.Stat(getProcessListPath(*fault)); err != nil && faultSignals[*fault] == 0 {
-				return fmt.Errorf("--fault is %q, expected pause, kill or the directory of a cgroup", *fault)
+		for _, fault := range *faults {
+			if _, err := os.Stat(getProcessListPath(fault)); err != nil && !slices.Contains(localFaults, fault) {
+				return fmt.Errorf("--fault is %q, expected %s or the directory of a cgroup", fault, strings.Join(localFaults, ", "))
 			}
 			phases = append(phases, phases[len(phases)-1])
-			phases[len(phases)-1].Fault = *fault
+			phases[len(phases)-1].Fault = fault
 		}
 		return flags.build.runWithLocalCluster(command.Context(), arguments[1:], func(c *cluster) error {
 			return flags.nodeMemory.runWithLimits(command.Context(), flags.build, c, func() error {
@@ -66,18 +65,16 @@ func measureLocalCluster(ctx context.Context, c *cluster, flags *shapeFlags, pha
 	if runner.SampleNodes, err = c.newNodeSampler(nodeIndexes); err != nil {
 		return nil, err
 	}
+	injector := &faultInjector{cluster: c, build: flags.build, runner: runner}
 	runner.InjectFault = func(fault string, previous *bench.Measurement) error {
-		busiest := slices.MaxFunc(previous.Nodes, func(a, b bench.NodeUsage) int {
-			return cmp.Compare(a.Increases[bench.RecordCounter], b.Increases[bench.RecordCounter])
-		})
-		if busiest.Increases[bench.RecordCounter] == 0 {
-			return fmt.Errorf("--fault needs a node whose counter %s has increased", bench.RecordCounter)
-		}
-		runner.ReportProgress(fmt.Sprintf("fault of node-%d: %s", busiest.Index, fault))
-		if signal, isSignal := faultSignals[fault]; isSignal {
-			return c.signalNodes(signal, busiest.Index)
-		}
-		return c.moveNodesToCgroup(fault, busiest.Index)
+		return injector.injectFault(ctx, fault, previous)
 	}
-	return runner.Run(ctx)
+	measurements, err := runner.Run(ctx)
+	err = errors.Join(err, injector.observers.Wait())
+	for index, recoveries := 0, injector.recoveries; index < len(measurements); index++ {
+		if measurements[index].Options.Fault != "" {
+			measurements[index].Recovery, recoveries = recoveries[0], recoveries[1:]
+		}
+	}
+	return measurements, err
 }

@@ -56,6 +56,16 @@ func TestShapeReportsPhasesAndAFault(t *testing.T) {
 	}
 }
 
+func TestWipeReportsTheRecovery(t *testing.T) {
+	t.Parallel()
+	reports, err := collectReports(t, buildPrograms(t, harness.BuildExtension(t)), "run lone --rate 50 --warmup 0s --duration 1s --fault kill --fault wipe")
+	require.NoError(t, err)
+	require.Len(t, reports, 3)
+	require.Nil(t, reports[0].Recovery)
+	require.Zero(t, reports[1].Recovery.VotingSeconds+reports[1].Recovery.HealthySeconds)
+	require.Positive(t, reports[2].Recovery.VotingSeconds)
+}
+
 func TestHostVerifiesEachWorkload(t *testing.T) {
 	t.Parallel()
 	fleetPath := buildPrograms(t, harness.BuildExtension(t))

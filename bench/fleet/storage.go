@@ -3,9 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"os/exec"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,7 +11,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
-	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -184,11 +181,8 @@ func (s *storageMachine) waitForRestartTurn(ctx context.Context, earlierNodes []
 }
 
 func (s *storageMachine) hasAllCopies(ctx context.Context) bool {
-	// The exit status is that of a degraded cluster until the lost nodes have been replaced.
-	output, _ := exec.CommandContext(ctx, s.flags.build.getPath("picket"), "status", "--json", "--config", s.cluster.getClientConfigPath()).Output()
-	var cluster status.Cluster
-	err := json.Unmarshal(output, &cluster)
+	cluster := s.flags.build.fetchStatus(ctx, s.cluster)
 	s.printProgress(fmt.Sprintf("%d shards and %d logs have fewer than three copies, %d groups are unverified, and %d shard copies remain",
 		cluster.UnderReplicatedShardCount, cluster.UnderReplicatedLogCount, cluster.Groups.Unverified, cluster.StaleShardCount))
-	return err == nil && cluster.IsAudited && cluster.UnderReplicatedShardCount+cluster.UnderReplicatedLogCount+cluster.Groups.Unverified == 0
+	return hasThreeCopies(cluster)
 }

@@ -44,6 +44,10 @@ func (r *Report) FormatText() string {
 		}
 	}
 	addLine("Backlog", "%.0f MiB of commit logs and %.0f MiB of unfolded deltas", r.CommitLogMiB, r.UnfoldedMiB)
+	if r.Recovery != nil {
+		addLine("Recovery", "%s", r.Recovery.describeTimes())
+		addLine("Repair", "%s", r.Recovery.describeSizes())
+	}
 	addLine("Verified", "%d of %d databases (every row after reopening, and integrity_check)", r.VerifiedCount, r.DatabaseCount)
 	for _, problem := range r.Problems {
 		addLine("INVALID", "%s", problem)

@@ -78,6 +78,7 @@ type Report struct {
 	// Problems are the reasons why the run is invalid.
 	Problems []string   `json:"problems,omitempty"`
 	Timeline []Interval `json:"timeline,omitempty"`
+	Recovery *Recovery  `json:"recovery,omitempty"`
 }
 
 func summarizeHistogram(histogram *hdrhistogram.Histogram, period time.Duration) Summary {
@@ -110,7 +111,7 @@ func summarizeIntervals(latencies *Timeline, length, elapsed time.Duration) []In
 // CreateReport summarizes the measurement.
 func (m *Measurement) CreateReport() *Report {
 	report := &Report{
-		Options: m.Options, Seconds: m.Elapsed.Seconds(), NodeCount: len(m.Nodes),
+		Options: m.Options, Seconds: m.Elapsed.Seconds(), NodeCount: len(m.Nodes), Recovery: m.Recovery,
 		VerifiedCount: m.VerifiedCount, IsVerified: m.VerifiedCount == m.Options.DatabaseCount,
 	}
 	report.addLatencies(m)

@@ -37,6 +37,8 @@ type Measurement struct {
 	Machines  []MachineUsage
 	// VerifiedCount is the number of databases that had the expected content after the last phase.
 	VerifiedCount int
+	// Recovery is nil in a phase without a fault.
+	Recovery *Recovery
 }
 
 // ProcessResult is the work of one client process in one phase.
