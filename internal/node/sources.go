@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
@@ -109,13 +108,7 @@ func (n *Node) fetchMissingVoters(clusterMap *placement.Map, request *wire.ListL
 
 func (n *Node) listRemoteLocks(clusterMap *placement.Map, request *wire.ListLocks, nodes []placement.NodeID) *fanout.Collector {
 	collector := fanout.NewCollector(len(nodes))
-	collector.Check = func(response *fanout.Response) error {
-		// A node of release 0.2.0 does not check wire.ListLocks.BootID.
-		if bootVersion := clusterMap.GetNode(n.options.ID).BootVersion; response.Reply.MapVersion < bootVersion {
-			return fmt.Errorf("%w: it has map version %d, expected at least %d", wire.StatusNotReady, response.Reply.MapVersion, bootVersion)
-		}
-		return fanout.RequireBody[*wire.LockList](response)
-	}
+	collector.Check = fanout.RequireBody[*wire.LockList]
 	for _, node := range nodes {
 		endpoint := transport.GetNodeEndpoint(clusterMap.GetNode(node))
 		n.options.Network.Send(endpoint, transport.ClassControl, request, collector.AddRequest(node))

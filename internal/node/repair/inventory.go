@@ -137,8 +137,7 @@ func (r *Repairer) listPeer(
 	}
 	list, mapVersion, err := r.fetchList(ctx, node, request)
 	// A peer that lacks this process's registration may have missed a restore, so it counts as reachable, but is no source.
-	// One of release 0.2.0 does not check request.BootID.
-	if errors.Is(err, wire.StatusStaleGeneration) || err == nil && mapVersion < self.BootVersion {
+	if errors.Is(err, wire.StatusStaleGeneration) {
 		list, mapVersion, err = &wire.ShardList{}, 0, nil
 	}
 	if errors.Is(err, wire.StatusInternal) && len(inventories) > 1 {
