@@ -38,10 +38,17 @@ A condition in the planner was rejected without a build, because each member cha
 
 A member that is lost during that wait is not replaced, and `db check` needs its answer. Its node must start on an empty directory; see `TestKnownBugDisputeKeepsLostMember`.
 
-A swap still loses one copy: the new member stores a marker, and the former one deletes its log. The new member cannot wait for the operator as a voter does, because `db resolve` needs its answer.
-Keeping the record would need a log that stores several records for one LSN.
-Letting the new member inherit its predecessor's record was rejected by reasoning. Both can be sources of one catch-up, and the new member may have acknowledged the rival before it lost a disk.
-Either case counts a witness too many, and would turn a reported conflict into a silent wrong choice.
+A swap at first lost one copy: the new member stored an empty marker, and the former one deleted its log. Two drains after a lost disk so deleted the successful commit.
+
+| Option | Outcome |
+|---|---|
+| The new member waits for the operator | Impossible, because `db resolve` needs its answer |
+| The former member keeps its log until then | Not built. It does nothing for lost disks, and one database would stop every replacement in its group |
+| The new member inherits its predecessor's record | Rejected by reasoning. Both can be sources of one catch-up, and the new member may have acknowledged the rival before it lost a disk. Either case counts a witness too many |
+| A log with several records for one LSN | Not built. It changes the index on the commit's path |
+| The marker's payload holds all records | Chosen. Every catch-up reads a member that has the commit, as its record or in its marker, so a majority always does |
+
+Markers now differ from each other, so the audit recognizes one by its previous checksum. It also had to list a database whose members all have the same marker.
 
 ## Cost and limits
 
@@ -52,4 +59,4 @@ While a member is down, a database with such records can be unavailable. A dispu
 
 `TestNoMajorityChoosesRivalOfCommit` enumerates three records on three to five members, with every set of sources and every majority.
 `TestLostDiskBesideClonedOwnerNeedsOperator` and `TestLostDiskOfFailedCloneIsNoDamage` run the simulation.
-`TestShrinkWaitsForResolutionOfDispute` and `TestKnownBugReplacedMembersDeleteDisputedCommit` cover member changes.
+`TestShrinkWaitsForResolutionOfDispute` and `TestReplacedMembersKeepDisputedCommits` cover member changes.

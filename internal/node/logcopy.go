@@ -190,12 +190,15 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 		}
 		sources = append(sources, c.createSource(endpoint, state.Name))
 	}
-	readTime := time.Now()
+	readTime, isVoter := time.Now(), c.node.isVoter(c.groupIndex)
 	union, err := commitlog.ReadUnion(ctx, sources, 1)
+	if err == nil && !isVoter {
+		err = union.FetchDisputedRecords(ctx)
+	}
 	if err == nil {
 		c.reportDiscardedCommit(state.Name, union)
 		c.recordDispute(state.Name, union, formerIndexes)
-		union.WithholdDisputes(catchup.LocalIndex, c.node.isVoter(c.groupIndex), c.row.CountMajority())
+		union.WithholdDisputes(catchup.LocalIndex, isVoter, c.row.CountMajority())
 		c.omitReplicated(ctx, database, union, time.Since(readTime))
 		err = union.FetchPayloads(ctx, c.copies.IsSufficientWithout)
 	}

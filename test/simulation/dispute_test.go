@@ -12,7 +12,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // emptyDisk restarts a member on an empty disk. It catches up without the locks of unreadMember.
@@ -134,17 +133,21 @@ func TestShrinkWaitsForResolutionOfDispute(t *testing.T) {
 	})
 }
 
-// Each new member stores a marker, and the member that it replaces then deletes its record.
-func TestKnownBugReplacedMembersDeleteDisputedCommit(t *testing.T) {
+// In the end every member has a marker, and none has either record as its own.
+func TestReplacedMembersKeepDisputedCommits(t *testing.T) {
 	runScenarioWith(t, func(changed *settings) { changed.NodeCount = len(memberLetters) + 2 }, func(s *scenario) {
 		process := s.startOperator()
 		defer process.Close()
 		s.storeRivalRecord()
 		s.emptyDisk('C', "E")
+		s.emptyDisk('D', "A")
+		s.emptyDisk('E', "A")
 		s.drainMember('A')
 		s.drainMember('B')
 		time.Sleep(time.Minute)
-		_, hasCommit := s.listDisputedValues(process)["on ABC"]
-		knownbug.ExpectFailure(t, "replaced members delete a conflicting commit", checkEqual(hasCommit, true))
+		s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, s.requireDispute(process)["on ABC"]))
+		value, err := s.readDisputedValue(process)
+		s.requireSuccess("read", err)
+		s.requireEqual("value", value, "on ABC")
 	})
 }

@@ -23,6 +23,9 @@ func (r *Reader) readDecidedUnion(
 			return union, count, err
 		}
 		if count >= len(group.Members) {
+			if err := union.FetchDisputedRecords(ctx); err != nil {
+				return nil, 0, err
+			}
 			r.keptChecksum = r.progress.loader.keptChecksum.Load()
 			if undecided := union.ResolveDisputes(group.CountMajority(), r.keptChecksum); undecided != nil {
 				return nil, 0, cluster.MarkPermanent(undecided)

@@ -60,8 +60,9 @@ func (l *Loader) RetainProgress(p *Progress) {
 
 func (p *Progress) restorePayloads(entries []wire.LogEntry) {
 	for index := range entries {
-		record := &entries[index].Record
-		record.Payload = p.payloads[record.Position]
+		if record := &entries[index].Record; record.Payload == nil {
+			record.Payload = p.payloads[record.Position]
+		}
 	}
 }
 

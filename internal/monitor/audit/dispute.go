@@ -11,7 +11,8 @@ import (
 // hasUndecidedEnd reports whether an open would fail with a commitlog.DisputeError. Only the answers of all members show that.
 func (l logCopies) hasUndecidedEnd(group *placement.Group, stored inventories) bool {
 	hasRival := func(log logCopy) bool {
-		return slices.ContainsFunc(l, func(other logCopy) bool { return other.Last.LSN == log.Last.LSN && other.Last != log.Last })
+		return commitlog.EndsWithMarker(log.LogSummary) ||
+			slices.ContainsFunc(l, func(other logCopy) bool { return other.Last.LSN == log.Last.LSN && other.Last != log.Last })
 	}
 	isSilent := func(member placement.Member) bool { return !stored.isVoter(member.Node, group.Index) }
 	if !slices.ContainsFunc(l, hasRival) || slices.ContainsFunc(group.Members, isSilent) {

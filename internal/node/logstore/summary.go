@@ -22,7 +22,8 @@ func (d *Database) SummarizeLog(listsCopies bool) wire.LogSummary {
 	defer d.mutex.Unlock()
 	summary.Last = d.checkpoint.Position
 	if len(d.records) > 0 {
-		summary.Last = d.records[len(d.records)-1].getHeader().Record.Position
+		last := d.records[len(d.records)-1].getHeader().Record
+		summary.Last, summary.PreviousChecksum = last.Position, last.PreviousChecksum
 	}
 	summary.TrimLSN, summary.LastLSN, summary.RequiredLSN = d.checkpoint.LSN, summary.Last.LSN, d.requiredLSN
 	if listsCopies {

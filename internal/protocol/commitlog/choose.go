@@ -18,14 +18,14 @@ func chooseEntries(logs []wire.LogPage) (chosen []wire.LogEntry, disputes []Disp
 	chosen = make([]wire.LogEntry, 0, maxCount)
 	for candidates := takeCandidates(remaining, nil); len(candidates) > 0; candidates = takeCandidates(remaining, candidates) {
 		best := candidates[0]
-		if countCopies(candidates, best) < len(candidates) || best.Record.PreviousChecksum == markerChecksum {
+		if countCopies(candidates, best) < len(candidates) || isMarker(best) {
 			hasSuccessor := func(entry wire.LogEntry) bool {
 				return len(chosen) > 0 && chosen[len(chosen)-1].Record.PreviousChecksum == entry.Record.Checksum
 			}
 			if index := slices.IndexFunc(candidates, hasSuccessor); index >= 0 {
 				best = candidates[index]
 			} else {
-				dispute := Dispute{slices.Clone(candidates)}
+				dispute := Dispute{candidates: slices.Clone(candidates)}
 				best, disputes = dispute.proposeEntry(), append(disputes, dispute)
 			}
 		}

@@ -15,21 +15,8 @@ import (
 type Dispute struct {
 	// candidates has one entry for each source that has a record or a marker.
 	candidates []wire.LogEntry
-}
-
-// markerChecksum is the PreviousChecksum of a marker. It continues no chain, so no reader takes a marker for a commit.
-const markerChecksum = 0x6469737075746564
-
-func newMarker(disputed *wire.Record) wire.Record {
-	marker := wire.Record{Position: disputed.Position, PreviousChecksum: markerChecksum, OriginEpoch: disputed.OriginEpoch}
-	marker.Exists = true // Another record may keep the database that this one deletes.
-	marker.Checksum = marker.ComputeChecksum()
-	return marker
-}
-
-// isMarker needs only the position and the OriginEpoch of entry, so it also applies to a wire.LogSummary.
-func isMarker(entry wire.LogEntry) bool {
-	return newMarker(&entry.Record).Position == entry.Record.Position
+	// records is the result of FetchDisputedRecords.
+	records disputedRecords
 }
 
 func (d *Dispute) getLSN() uint64 { return d.candidates[0].Record.LSN }
@@ -51,6 +38,9 @@ func (d *Dispute) listChecksums() (checksums []uint64) {
 		if !isMarker(entry) {
 			checksums = append(checksums, entry.Record.Checksum)
 		}
+	}
+	for _, record := range d.records {
+		checksums = append(checksums, record.Checksum)
 	}
 	slices.Sort(checksums)
 	return slices.Compact(checksums)
@@ -92,12 +82,12 @@ func (u *Union) visitUndecided(countWitnesses func(lsn uint64) int, majority int
 }
 
 // ResolveDisputes returns a dispute that the sources, which must be voters, do not decide, or nil.
-// A record with keptChecksum, which is an operator's choice, prevails in such a dispute.
+// After FetchDisputedRecords, a record with keptChecksum, which is an operator's choice, prevails in such a dispute.
 func (u *Union) ResolveDisputes(majority int, keptChecksum uint64) (undecided *DisputeError) {
 	u.visitUndecided(func(uint64) int { return len(u.headers) }, majority, func(dispute *Dispute, entry *wire.LogEntry) {
-		isKept := func(candidate wire.LogEntry) bool { return candidate.Record.Checksum == keptChecksum }
-		if index := slices.IndexFunc(dispute.candidates, isKept); index >= 0 {
-			*entry = dispute.candidates[index]
+		isKept := func(record wire.Record) bool { return record.Checksum == keptChecksum }
+		if index := slices.IndexFunc(dispute.records, isKept); index >= 0 {
+			entry.Record = dispute.records[index]
 		} else {
 			undecided = &DisputeError{dispute.getLSN(), dispute.listChecksums()}
 		}
@@ -106,7 +96,7 @@ func (u *Union) ResolveDisputes(majority int, keptChecksum uint64) (undecided *D
 }
 
 // WithholdDisputes keeps the member whose log is at localIndex from adding a copy to either side of an undecided dispute.
-// Unless isVoter, that member may have lost an acknowledged record, and Entries gets a marker for it.
+// Unless isVoter, that member may have lost an acknowledged record, and Entries gets a marker for it. FetchDisputedRecords must precede it.
 func (u *Union) WithholdDisputes(localIndex int, isVoter bool, majority int) {
 	hasLocalEntry := func(lsn uint64) bool {
 		local := u.headers[localIndex].Entries
@@ -121,11 +111,11 @@ func (u *Union) WithholdDisputes(localIndex int, isVoter bool, majority int) {
 		return len(u.headers) - 1
 	}
 	var omittedLSNs []uint64
-	u.visitUndecided(countWitnesses, majority, func(_ *Dispute, entry *wire.LogEntry) {
+	u.visitUndecided(countWitnesses, majority, func(dispute *Dispute, entry *wire.LogEntry) {
 		if isVoter || hasLocalEntry(entry.Record.LSN) {
 			omittedLSNs = append(omittedLSNs, entry.Record.LSN)
 		} else {
-			entry.Record = newMarker(&entry.Record)
+			entry.Record = dispute.createMarker()
 		}
 	})
 	u.Entries = slices.DeleteFunc(u.Entries, func(entry wire.LogEntry) bool { return slices.Contains(omittedLSNs, entry.Record.LSN) })
@@ -152,7 +142,7 @@ func HasUndecidedEnd(logs []*wire.LogSummary, memberCount, majority int) bool {
 	for index, log := range logs {
 		if union.headers[index].Checkpoint.LSN = log.TrimLSN; len(log.Ranges) > 0 {
 			epoch := log.Ranges[len(log.Ranges)-1].OriginEpoch
-			union.headers[index].Entries = []wire.LogEntry{{Epoch: epoch, Record: wire.Record{Position: log.Last, OriginEpoch: epoch}}}
+			union.headers[index].Entries = []wire.LogEntry{{Epoch: epoch, Record: wire.Record{Position: log.Last, PreviousChecksum: log.PreviousChecksum, OriginEpoch: epoch}}}
 		}
 	}
 	union.selectEntries()

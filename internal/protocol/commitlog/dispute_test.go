@@ -41,6 +41,20 @@ func listUnions(logs []wire.LogPage, minCount int, first ...wire.LogPage) (union
 	return unions
 }
 
+func FuzzListRecordsOfMarker(f *testing.F) {
+	record := wire.Record{Position: wire.Position{LSN: 1}, Payload: []byte("commit")}
+	record.Checksum = record.ComputeChecksum()
+	marker := (&Dispute{[]wire.LogEntry{{Record: record}}, disputedRecords{record}}).createMarker()
+	require.Equal(f, disputedRecords{record}, listRecords(wire.LogEntry{Record: marker}))
+	f.Add(marker.Payload)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		marker.Payload = payload
+		for _, actual := range listRecords(wire.LogEntry{Record: marker}) {
+			require.Equal(t, record, actual, "no other record has a valid checksum")
+		}
+	})
+}
+
 // One record has a quorum, and two clones have sent others. The first member loses its disk, and catches up from any sufficient sources.
 func TestNoMajorityChoosesRivalOfCommit(t *testing.T) {
 	logs := make([]wire.LogPage, 4)

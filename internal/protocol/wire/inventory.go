@@ -104,6 +104,8 @@ type LogSummary struct {
 	Last Position
 	// RequiredLSN is that of LockState.
 	RequiredLSN uint64
+	// PreviousChecksum is that of the record at LastLSN, or 0 if the member has trimmed it.
+	PreviousChecksum uint64
 }
 
 // CodeFields implements codec.Value.
@@ -119,6 +121,7 @@ func (s *LogSummary) CodeFields(c *codec.Codec) {
 	s.Last.CodeFields(c)
 	if c.HasVersion(version4) {
 		codec.CodeInteger(c, &s.RequiredLSN)
+		codec.CodeFixed64(c, &s.PreviousChecksum)
 	}
 }
 
