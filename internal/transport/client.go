@@ -89,6 +89,13 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 // Send implements Network. It fails with wire.StatusOverloaded while too much
 // is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
 func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion) {
+	if queued := c.queueRequest(endpoint, class, request, completion); queued != nil {
+		queued.flushFrames()
+	}
+}
+
+// queueRequest returns the stream to flush, or nil if it has completed the request with an error.
+func (c *Client) queueRequest(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion) *stream {
 	key := newConnectionKey(endpoint, class)
 	connection, err := c.getConnection(key)
 	if err == nil {
@@ -96,7 +103,9 @@ func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Messag
 	}
 	if err != nil {
 		completion.Complete(nil, c.describeError(key, err))
+		return nil
 	}
+	return &connection.stream
 }
 
 // Close fails the pending calls with net.ErrClosed. A Completion must not call it.

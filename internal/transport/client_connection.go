@@ -58,7 +58,7 @@ func newClientConnection(client *Client, key connectionKey) *clientConnection {
 	return c
 }
 
-// startCall calls completion later if, and only if, it returns nil.
+// startCall queues request. It calls completion later if, and only if, it returns nil.
 func (c *clientConnection) startCall(endpoint Endpoint, request wire.Message, completion Completion) error {
 	if queuedSize := c.queuedSize.Load(); queuedSize >= c.client.classes[c.key.class].maxQueuedSize {
 		return fmt.Errorf("%w: %d bytes are waiting to be sent", wire.StatusOverloaded, queuedSize)
@@ -73,7 +73,6 @@ func (c *clientConnection) startCall(endpoint Endpoint, request wire.Message, co
 		return err
 	}
 	c.queueFrame(buffer, endpoint.GetHistory())
-	c.flushFrames()
 	return nil
 }
 

@@ -38,8 +38,10 @@ type Priority int8
 
 // The priorities at which blocks are stored.
 const (
+	// Missed is for a block that the reader that has missed it is about to read.
+	Missed Priority = iota - 2
 	// Prefetched is for a block whose first read is still to come.
-	Prefetched Priority = iota - 1
+	Prefetched
 	// UsedOnce is for a block that is evicted soon unless it is read again.
 	UsedOnce
 	// Written is for a block that a later commit is likely to be compared with.

@@ -38,11 +38,11 @@ type entry struct {
 
 // getPriority clamps the value, because a worker of the agent can store any.
 func (p *partition) getPriority(slot int32) Priority {
-	return min(max(p.priorities[slot], Prefetched), maxPriority)
+	return min(max(p.priorities[slot], Missed), maxPriority)
 }
 
 func (p *partition) countUse(slot int32) {
-	p.priorities[slot] = min(p.getPriority(slot)+1, maxPriority)
+	p.priorities[slot] = min(max(p.getPriority(slot)+1, UsedOnce), maxPriority)
 }
 
 func (p *partition) getContent(slot int32) []byte {

@@ -48,6 +48,11 @@ func (p *Prefetcher) RecordChains(content []byte) {
 // IsScanning reports whether RecordPage needs the prefetched pages too, and not only the missed ones.
 func (p *Prefetcher) IsScanning() bool { return p.scans[0].rootIndex != 0 || p.scans[1].rootIndex != 0 }
 
+// MayBlock reports whether the next calls of RecordPage can wait for a request.
+func (p *Prefetcher) MayBlock() bool {
+	return max(p.scans[0].readCount, p.scans[1].readCount) >= minScanReadCount
+}
+
 // RecordPage follows the read of a page of at least 512 bytes.
 func (p *Prefetcher) RecordPage(source Source, content []byte, offset int64) {
 	switch current := (page{content: content}); {

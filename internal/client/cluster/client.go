@@ -58,6 +58,7 @@ type Client struct {
 	// seedLock is held by the caller that fetches the first view, and by a fetch in the background.
 	seedLock    *semaphore.Weighted
 	readLatency medianLatency
+	asyncReads  asyncReads
 	// retryCount is the number of operations that pause between two attempts.
 	retryCount atomic.Int64
 

@@ -44,6 +44,10 @@ func (m *medianLatency) addSample(latency time.Duration) {
 	}
 }
 
+func (c *Client) adaptHedgeDelay(minDelay time.Duration) time.Duration {
+	return max(minDelay, hedgeLatencyFactor*c.readLatency.getEstimate())
+}
+
 // HedgedRead is a request that any one of nodes can answer.
 type HedgedRead struct {
 	// Nodes is in the order of preference. ReadFromAny reorders it.
@@ -70,7 +74,7 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 	} else {
 		signal = transport.NewSignal(c.Network)
 	}
-	read.HedgeDelay = max(read.HedgeDelay, hedgeLatencyFactor*c.readLatency.getEstimate())
+	read.HedgeDelay = c.adaptHedgeDelay(read.HedgeDelay)
 	isDecided := func() bool {
 		return len(collector.Successes) > 0 || slices.ContainsFunc(collector.Failures, read.IsSuperseded)
 	}
@@ -80,10 +84,10 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 			completion.Complete(reply, err)
 			signal.Notify()
 		}))
-		if delay := read.HedgeDelay + view.GetZoneBaseline(node); index == 0 {
-			transport.AwaitReplies(view.endpoints[node-1:node], read.TrafficClass, signal, delay)
-		} else {
+		if delay := read.HedgeDelay + view.GetZoneBaseline(node); index > 0 {
 			signal.Wait(delay)
+		} else if read.IsPrefetch || view.GetPeer(node).reads.overdueCount.Load() == 0 {
+			transport.AwaitReplies(view.endpoints[node-1:node], read.TrafficClass, signal, delay)
 		}
 		if collector.ReceiveReadyResponses(); isDecided() || ctx.Err() != nil {
 			break

@@ -26,6 +26,8 @@ type readHealth struct {
 	avoidanceEnd, avoidanceDuration atomic.Int64
 	// remainingAnswerCount is 0 or less for a healthy node.
 	remainingAnswerCount atomic.Int32
+	// overdueCount is the number of requests of StartRead that are unanswered after their hedge delay.
+	overdueCount atomic.Int32
 }
 
 func (h *readHealth) getRemainingAvoidance(now time.Duration) time.Duration {

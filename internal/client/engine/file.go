@@ -50,7 +50,10 @@ type file struct {
 	queue       []byte              // Call.Queue of the running call.
 	queueError  error               // See applyQueue.
 	prefetcher  btree.Prefetcher
-	waiter      lockWaiter
+	asyncFetch  volume.AsyncFetch
+	// fetchedOffset is that of the page of the last Session.StartRead, until the prefetcher has seen it. Else it is 0.
+	fetchedOffset int64
+	waiter        lockWaiter
 	readState
 	// isCacheStale lasts until SQLite has read the change counter.
 	isCacheStale bool

@@ -31,6 +31,10 @@ func (f *file) announceChildren(page []byte) {
 // reportReads passes the glue's history of reads to the volume's read-ahead.
 func (f *file) reportReads() {
 	history := &f.state.History
+	if offset := f.fetchedOffset; offset != 0 && history.PageSize > 0 {
+		f.fetchedOffset = 0
+		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordPage(f.database.volume, page, offset) })
+	}
 	for index := history.InteriorCount - min(history.InteriorCount, engineabi.InteriorReadCapacity); index < history.InteriorCount; index++ {
 		f.visitCachedPage(history.InteriorOffsets[index%engineabi.InteriorReadCapacity], f.announceChildren)
 	}

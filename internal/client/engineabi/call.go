@@ -59,6 +59,8 @@ const (
 	OpTruncateSpill
 
 	OpClose
+	// OpRead has the Argument that only a missing block has kept the glue from reading the cache. A Result of 1 then
+	// says that the payload is not filled, and that the glue must try the cache again.
 	OpRead
 	// OpWrite has the Argument that the database has no journal.
 	OpWrite

@@ -40,6 +40,11 @@ func (l *Lease) CheckLease() error {
 	return err
 }
 
+// AllowsAttempt reports whether RetryWithLease would make an attempt with view at once. It does not block.
+func (l *Lease) AllowsAttempt(view *cluster.View) bool {
+	return l.state.Load().getError() == nil && l.hasValidTerm() && l.checkNoLoss(view) == nil
+}
+
 func (l *Lease) awaitLease(duration time.Duration) error {
 	timeout := time.NewTimer(duration)
 	defer timeout.Stop()

@@ -44,6 +44,10 @@ func (e *CorruptBlockError) Unwrap() error { return wire.StatusCorrupt }
 
 func (r BlockRead) isBulk() bool { return r.BlockCount > maxReadClassBlockCount }
 
+func (r BlockRead) getHedgeDelay() time.Duration {
+	return timing.ReadHedgeDelay + time.Duration(r.BlockCount)*timing.ReadHedgeDelayPerBlock
+}
+
 func (r BlockRead) buildRequest(route wire.Route) wire.ReadBlocks {
 	return wire.ReadBlocks{Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), Blocks: r.Blocks, MinVersion: r.MinVersion, MaxVersion: r.MaxVersion}
 }
@@ -76,7 +80,7 @@ type replicaRead struct {
 }
 
 func readFromReplicas(ctx context.Context, client *cluster.Client, view *cluster.View, read replicaRead) error {
-	class, hedgeDelay := transport.ClassRead, timing.ReadHedgeDelay+time.Duration(read.BlockCount)*timing.ReadHedgeDelayPerBlock
+	class, hedgeDelay := transport.ClassRead, read.getHedgeDelay()
 	if read.isBulk() {
 		class, hedgeDelay = transport.ClassBulk, max(hedgeDelay, client.StripeTransfers.GetHedgeDelay(read.nodes))
 	}
@@ -85,12 +89,9 @@ func readFromReplicas(ctx context.Context, client *cluster.Client, view *cluster
 		BuildRequest: func(placement.NodeID) wire.Message { return read.request },
 		IsSuperseded: func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusShardAhead) },
 		Check: func(response *fanout.Response) error {
-			blocks, err := wire.GetBody[*wire.BlockRange](&response.Reply)
+			blocks, err := getBlocks(&response.Reply, read.BlockCount)
 			if err != nil {
 				return err
-			}
-			if len(blocks.Checksums) != read.BlockCount || len(blocks.Data) != read.BlockCount*placement.BlockSize {
-				return fmt.Errorf("reply has %d checksums and %d bytes for %d blocks", len(blocks.Checksums), len(blocks.Data), read.BlockCount)
 			}
 			err = read.verify(blocks)
 			codec.RecycleBytes(&blocks.Data)
@@ -104,16 +105,28 @@ func readFromReplicas(ctx context.Context, client *cluster.Client, view *cluster
 	})
 }
 
+func getBlocks(reply *wire.Reply, blockCount int) (*wire.BlockRange, error) {
+	blocks, err := wire.GetBody[*wire.BlockRange](reply)
+	if err == nil && (len(blocks.Checksums) != blockCount || len(blocks.Data) != blockCount*placement.BlockSize) {
+		return nil, fmt.Errorf("reply has %d checksums and %d bytes for %d blocks", len(blocks.Checksums), len(blocks.Data), blockCount)
+	}
+	return blocks, err
+}
+
 // checkMajorityReachable fails if too many of nodes are known to be unreachable and still do not answer.
 func (c *Client) checkMajorityReachable(ctx context.Context, view *cluster.View, nodes []placement.NodeID) error {
+	if isMajorityReachable(view, nodes) {
+		return nil
+	}
+	return c.cluster.PingNodes(view, nodes).AwaitSuccesses(ctx, shardMajority)
+}
+
+func isMajorityReachable(view *cluster.View, nodes []placement.NodeID) bool {
 	reachableCount := 0
 	for _, node := range nodes {
 		if view.IsReachable(node) {
 			reachableCount++
 		}
 	}
-	if reachableCount >= shardMajority {
-		return nil
-	}
-	return c.cluster.PingNodes(view, nodes).AwaitSuccesses(ctx, shardMajority)
+	return reachableCount >= shardMajority
 }

@@ -43,9 +43,11 @@ picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t 
             if (LOAD(*version_word) == version) {
                 int8_t priority = LOAD(priorities[slot]);
                 if (priority < MAX_PRIORITY) {
-                    __atomic_store_n(&priorities[slot], priority + 1, __ATOMIC_RELAXED);
+                    __atomic_store_n(&priorities[slot], MAX(priority + 1, 0), __ATOMIC_RELAXED);
                 }
-                return priority == PRIORITY_PREFETCHED ? BLOCK_PREFETCHED : BLOCK_CACHED;
+                return priority == PRIORITY_PREFETCHED ? BLOCK_PREFETCHED
+                       : priority == PRIORITY_MISSED   ? BLOCK_FETCHED
+                                                       : BLOCK_CACHED;
             }
         }
     }
@@ -107,14 +109,16 @@ static void record_page_read(picket_read_history *history, const char *page, int
     history->page_size = size;
 }
 
+typedef enum { READ_DONE, READ_MISSED, READ_DECLINED } read_status;
+
 // Reads the connection's snapshot, or without one the latest commit. It may overwrite data even if
-// it returns false.
-bool picket_try_read_database(picket_file *file, char *data, int size, int64_t offset) {
+// it fails.
+static read_status read_cache(picket_file *file, char *data, int size, int64_t offset) {
     const picket_volume_state *volume = &file->shared->volume;
     uint64_t snapshot_number = file->state->claims.commit_number;
     if (picket_may_be_written(file, size, offset) || !picket_has_lease(file) || offset < 0 ||
         offset + size > (snapshot_number != 0 ? file->state->snapshot.size : LOAD(volume->size))) {
-        return false;
+        return READ_DECLINED;
     }
     for (int start = 0, part_size; start < size; start += part_size) {
         part_size = MIN(size - start, BLOCK_SIZE - (offset + start) % BLOCK_SIZE);
@@ -122,10 +126,12 @@ bool picket_try_read_database(picket_file *file, char *data, int size, int64_t o
         __atomic_fetch_add(&file->locks->cache_hit_count, 1, __ATOMIC_RELAXED);
         picket_block_status status = picket_read_block(file->cache, LOAD(volume->cache_namespace),
                                                        data + start, part_size, offset + start);
-        if (status == BLOCK_MISSING) {
+        if (status == BLOCK_MISSING || status == BLOCK_FETCHED) {
             __atomic_fetch_sub(&file->locks->cache_hit_count, 1, __ATOMIC_RELAXED);
+        }
+        if (status == BLOCK_MISSING) {
             picket_finish_scan_report(file); // The engine must see the reads in order.
-            return false;
+            return READ_MISSED;
         }
         uint64_t block = (offset + start) / BLOCK_SIZE;
         if (status == BLOCK_PREFETCHED) {
@@ -134,10 +140,27 @@ bool picket_try_read_database(picket_file *file, char *data, int size, int64_t o
         // This follows the copy, because a commit raises the number before it changes the cache.
         if (snapshot_number != 0 &&
             LOAD(file->shared->class_commit_numbers[block % BLOCK_CLASS_COUNT]) > snapshot_number) {
-            return false;
+            return READ_DECLINED;
         }
     }
     record_page_read(&file->state->history, data, size, offset);
     // After a failure during the copy, the cached blocks may have changed.
-    return picket_is_current(file);
+    return picket_is_current(file) ? READ_DONE : READ_DECLINED;
+}
+
+// Is OP_READ for a read that the cache may serve. After a miss, the engine may only fill the cache.
+int picket_read_through_cache(picket_file *file, char *data, int size, int64_t offset) {
+    read_status status = read_cache(file, data, size, offset);
+    if (status == READ_MISSED) {
+        abi_int64 is_in_cache = false;
+        int code = CALL_FILE(file, OP_READ, .argument = true, .payload = data, .size = size,
+                             .offset = offset, .result = &is_in_cache);
+        if (!is_in_cache) {
+            return code;
+        }
+        status = read_cache(file, data, size, offset);
+    }
+    return status == READ_DONE
+               ? ABI_OK
+               : CALL_FILE(file, OP_READ, .payload = data, .size = size, .offset = offset);
 }

@@ -17,7 +17,7 @@ typedef struct {
     uint64_t own_offset, bucket_offset, entry_offset, priority_offset;
 } picket_cache_index;
 
-enum { PRIORITY_PREFETCHED = -1, MAX_PRIORITY = 3 };
-typedef enum { BLOCK_MISSING, BLOCK_CACHED, BLOCK_PREFETCHED } picket_block_status;
+enum { PRIORITY_MISSED = -2, PRIORITY_PREFETCHED = -1, MAX_PRIORITY = 3 };
+typedef enum { BLOCK_MISSING, BLOCK_CACHED, BLOCK_PREFETCHED, BLOCK_FETCHED } picket_block_status;
 
 #endif

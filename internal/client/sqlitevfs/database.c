@@ -54,9 +54,8 @@ int picket_read_database(abi_file *base, void *data, int size, abi_int64 offset)
         return code;
     }
     bool needs_engine = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
-    return !needs_engine && picket_try_read_database(file, data, size, offset)
-               ? ABI_OK
-               : CALL_FILE(file, OP_READ, .payload = data, .size = size, .offset = offset);
+    return needs_engine ? CALL_FILE(file, OP_READ, .payload = data, .size = size, .offset = offset)
+                        : picket_read_through_cache(file, data, size, offset);
 }
 
 static int write_database(abi_file *base, const void *data, int size, abi_int64 offset) {

@@ -188,7 +188,7 @@ void picket_reset_virtual_tables(picket_file *file);
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset);
 void picket_finish_scan_report(picket_file *file);
-bool picket_try_read_database(picket_file *file, char *data, int size, int64_t offset);
+int picket_read_through_cache(picket_file *file, char *data, int size, int64_t offset);
 
 // commit.c
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);

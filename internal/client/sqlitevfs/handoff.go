@@ -15,6 +15,8 @@ import (
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // fallbackPollInterval applies if the runtime's poller has refused the eventfd.
@@ -44,42 +46,59 @@ func ServeHandoffs() {
 	if runtime.GOMAXPROCS(0) == 1 {
 		pool.busyCount.Add(1)
 	}
+	var batch transport.SendBatch
 	notifications, err := os.NewFile(uintptr(requestQueue.descriptor), "eventfd").SyscallConn()
 	if err != nil {
 		panic(err)
 	}
 	// The runtime's poller is edge-triggered, so it reports each write without a read.
 	err = notifications.Read(func(uintptr) (isDone bool) {
-		pool.startRequests()
+		pool.startRequests(&batch)
 		return false
 	})
 	engine.GetLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
 	for range time.Tick(fallbackPollInterval) {
-		pool.startRequests()
+		pool.startRequests(&batch)
 	}
 }
 
-func (p *workerPool) startRequests() {
-	if oldest := p.takeRequests(); oldest != nil {
-		p.startRequest(oldest)
+// startRequests runs on the goroutine of ServeHandoffs. The cache misses of one pass share their packets.
+func (p *workerPool) startRequests(batch *transport.SendBatch) {
+	var buffer [64]*request
+	for _, r := range p.takeRequests(buffer[:0]) {
+		if !p.startRead(r, batch) {
+			p.startRequest(r)
+		}
 	}
+	batch.Flush()
 }
 
-// takeRequests empties the queue. It returns the oldest request or nil, and starts all others.
-func (p *workerPool) takeRequests() *request {
-	var buffer [16]*request
-	requests := buffer[:0]
+// startRead leaves the reads of a lone chain to a worker, which spins for the replies.
+func (p *workerPool) startRead(r *request, batch *transport.SendBatch) (isStarted bool) {
+	if r.message.operation != C.OP_READ || bool(r.is_chained) && p.busyCount.Load() == 0 {
+		return false
+	}
+	p.busyCount.Add(1)
+	r.code = engineabi.SQLiteOK
+	if isStarted = session.StartRead(engine.Call{Message: (*engineabi.Message)(unsafe.Pointer(&r.message))}, r, batch); !isStarted {
+		p.busyCount.Add(-1)
+	}
+	return isStarted
+}
+
+// FinishFetch implements volume.FetchWaiter.
+func (r *request) FinishFetch() {
+	atomic.AddInt32((*int32)(&requestQueue.busy_count), -1)
+	r.wakeCaller()
+}
+
+// takeRequests empties the queue into buffer, oldest first.
+func (p *workerPool) takeRequests(buffer []*request) []*request {
 	for r := p.newestRequest.Swap(nil); r != nil; r = (*request)(r.next) {
-		requests = append(requests, r)
+		buffer = append(buffer, r)
 	}
-	if len(requests) == 0 {
-		return nil
-	}
-	slices.Reverse(requests)
-	for _, r := range requests[1:] {
-		p.startRequest(r)
-	}
-	return requests[0]
+	slices.Reverse(buffer)
+	return buffer
 }
 
 func (p *workerPool) startRequest(r *request) {
@@ -126,7 +145,14 @@ func (p *workerPool) serveRequest(r *request) *request {
 		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
 	}
 	p.isPolled.Store(0)
-	return p.takeRequests()
+	requests := p.takeRequests(make([]*request, 0, 16))
+	if len(requests) == 0 {
+		return nil
+	}
+	for _, other := range requests[1:] {
+		p.startRequest(other)
+	}
+	return requests[0]
 }
 
 // wakeCaller ends the life of r. A wake-up at its address is then at worst spurious.

@@ -55,7 +55,7 @@ func (s *committedState) takeSealedSnapshot() snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.memtable.sealLayers()
-	return s.memtable.takeSnapshot(blockSet{})
+	return s.memtable.takeSnapshot(blockSet{}, nil)
 }
 
 func (s *committedState) releaseSnapshot() {

@@ -21,6 +21,8 @@ const (
 	fetchOnDemand fetchMode = iota
 	fetchAhead
 	fetchUncached
+	// fetchToCache is that of StartFetch, which holds committedState.mutex while it completes blocks.
+	fetchToCache
 )
 
 // fetchBlocks reads and verifies blocks, caches them as mode says, and passes
@@ -30,7 +32,7 @@ func (r *reader) fetchBlocks(blocks blockSet, missed blockRange, mode fetchMode,
 	defer r.manager.blockPool.Put(scratch)
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
-		attempt := fetch{reader: r, blocks: blocks, snapshot: r.state.memtable.takeSnapshot(blocks), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
+		attempt := fetch{reader: r, blocks: blocks, snapshot: r.state.memtable.takeSnapshot(blocks, nil), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
 		r.state.mutex.Unlock()
 		err := attempt.readBlocks()
 		r.state.mutex.Lock()
@@ -66,14 +68,18 @@ func (f *fetch) readBlocks() error {
 	if err := f.readMemtable(); err != nil || len(f.pending) == 0 {
 		return err
 	}
-	return f.readReplicas(f.reader.ctx, f.checkpoint.GetShardVersion(f.reader.layout.GetShard(f.blocks.first)))
+	return f.readReplicas(f.reader.ctx, f.getShardVersion())
+}
+
+func (f *fetch) getShardVersion() uint64 {
+	return f.checkpoint.GetShardVersion(f.reader.layout.GetShard(f.blocks.first))
 }
 
 // readMemtable completes the blocks whose whole content is in the memtable, and leaves the others pending.
 func (f *fetch) readMemtable() error {
-	f.pending = make([]pendingBlock, len(f.activeChanges))
-	for offset := range f.pending {
-		f.pending[offset].index = f.blocks.getBlock(offset)
+	f.pending = slices.Grow(f.pending[:0], len(f.activeChanges))
+	for offset := range f.activeChanges {
+		f.pending = append(f.pending, pendingBlock{index: f.blocks.getBlock(offset)})
 	}
 	err := f.addOlderChanges(func(offset int) (*change, error) { return f.activeChanges[offset], nil })
 	chunks := chunkFinder{chunkStore: f.reader.getChunkStore(), isSpeculative: f.mode == fetchAhead, isScattered: f.blocks.list != nil}
@@ -120,11 +126,9 @@ func (f *fetch) getPendingBlocks() blockSet {
 	return blocks
 }
 
-// readReplicas completes the pending blocks, each from any replica that has a valid copy.
-func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
-	r := f.reader
-	blocks := f.getPendingBlocks()
-	read := quorum.BlockRead{
+// buildRead returns the request for blocks, which is a result of getPendingBlocks.
+func (f *fetch) buildRead(blocks blockSet, minVersion uint64) quorum.BlockRead {
+	return quorum.BlockRead{
 		FirstBlock: blocks.first,
 		BlockCount: blocks.getCount(),
 		Blocks:     blocks.list,
@@ -132,20 +136,30 @@ func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.mode != fetchOnDemand,
 	}
-	r.counters.fetches.Add(1)
-	r.counters.fetchedBlocks.Add(uint64(read.BlockCount))
-	err := r.session.ReadBlocks(ctx, read, func(reply *wire.BlockRange) error {
+}
+
+// completeBlocks completes the pending blocks of which reply, the answer to a request for blocks, has a valid copy.
+func (f *fetch) completeBlocks(blocks blockSet, reply *wire.BlockRange) error {
+	f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
+		offset := blocks.countBelow(block.index)
+		return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
+	})
+	if len(f.pending) > 0 {
+		return &quorum.CorruptBlockError{Block: f.pending[0].index}
+	}
+	return nil
+}
+
+// readReplicas completes the pending blocks, each from any replica that has a valid copy.
+func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
+	r := f.reader
+	blocks := f.getPendingBlocks()
+	r.counters.countFetch(blocks.getCount())
+	err := r.session.ReadBlocks(ctx, f.buildRead(blocks, minVersion), func(reply *wire.BlockRange) error {
 		if f.mode == fetchAhead {
 			r.state.cache.WaitForMemory(len(f.pending))
 		}
-		f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
-			offset := blocks.countBelow(block.index)
-			return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
-		})
-		if len(f.pending) > 0 {
-			return &quorum.CorruptBlockError{Block: f.pending[0].index}
-		}
-		return nil
+		return f.completeBlocks(blocks, reply)
 	})
 	if isCorruptEverywhere(err) {
 		block := f.pending[0].index
@@ -167,20 +181,31 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 	if delta.ComputeChecksum(r.checksumSeed, block.index, content) != checksum {
 		return false
 	}
-	f.receive(block.index, content)
-	if f.mode == fetchUncached {
+	if f.mode == fetchToCache {
+		f.cacheBlockLocked(block.index, content, blockcache.Missed)
 		return true
 	}
-	r.state.mutex.Lock()
-	defer r.state.mutex.Unlock()
-	if !r.isClosed.Load() && r.state.memtable.isUnchangedSince(block.index, f.head.LSN) {
-		priority := blockcache.UsedOnce
-		if block.index < f.missed.first || block.index >= f.missed.end {
-			priority = blockcache.Prefetched
-		}
-		r.state.cache.Put(r.state.getKey(block.index), content, priority)
+	if f.receive(block.index, content); f.mode != fetchUncached {
+		r.state.mutex.Lock()
+		defer r.state.mutex.Unlock()
+		f.cacheBlockLocked(block.index, content, blockcache.UsedOnce)
 	}
 	return true
+}
+
+// cacheBlockLocked gives priority to a block in f.missed. It omits a block that a commit has changed since the snapshot.
+func (f *fetch) cacheBlockLocked(block uint64, content []byte, priority blockcache.Priority) {
+	if r := f.reader; !r.isClosed.Load() && r.state.memtable.isUnchangedSince(block, f.head.LSN) {
+		if block < f.missed.first || block >= f.missed.end {
+			priority = blockcache.Prefetched
+		}
+		r.state.cache.Put(r.state.getKey(block), content, priority)
+	}
+}
+
+func (c *counters) countFetch(blockCount int) {
+	c.fetches.Add(1)
+	c.fetchedBlocks.Add(uint64(blockCount))
 }
 
 // isSuperseded reports whether this owner's own checkpoint can explain err, by

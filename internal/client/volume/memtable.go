@@ -170,9 +170,11 @@ type snapshot struct {
 }
 
 // takeSnapshot pins the memtable until releaseSnapshot. The blocks from the end of the volume on are left out.
-func (o *memtable) takeSnapshot(blocks blockSet) snapshot {
+// The snapshot may reuse buffer, whose elements must be nil up to its capacity.
+func (o *memtable) takeSnapshot(blocks blockSet, buffer []*change) snapshot {
 	o.snapshotCount++
-	activeChanges := make([]*change, blocks.countBelow(placement.CountBlocks(o.head.Size)))
+	count := blocks.countBelow(placement.CountBlocks(o.head.Size))
+	activeChanges := slices.Grow(buffer[:0], count)[:count]
 	if o.activeLayer != nil {
 		latestChanges := o.activeLayer.getLatestChanges()
 		for offset := range activeChanges {

@@ -37,6 +37,7 @@ type readAhead struct {
 	pageLists [pageListCount]pageList
 	span      missSpan
 	misses    missHistory
+	lastMiss  blockRange
 	// warmupBlocks are those of the recovered memtable, until the warm-up starts.
 	warmupBlocks     []uint64
 	hasStartedWarmup bool
@@ -122,6 +123,10 @@ func (r *readAhead) recordPrefetchedRead(block uint64) (windowBlockCount int) {
 func (r *readAhead) recordMiss(blocks blockRange) blockRange {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if blocks == r.lastMiss { // ReadAt follows a StartFetch that has failed.
+		return blocks
+	}
+	r.lastMiss = blocks
 	r.span.recordRead(blocks.first, true)
 	if r.advanceScansLocked(blocks, true) > 0 {
 		return blocks
@@ -129,6 +134,13 @@ func (r *readAhead) recordMiss(blocks blockRange) blockRange {
 	r.expectedBlocks = r.span.widenBlocks(blocks, r.findTransfer(blocks.first))
 	r.fetchNeighborsLocked(blocks.first, r.expectedBlocks.getCount())
 	return r.expectedBlocks
+}
+
+// needsOwnRequest reports whether a miss of block has no request in flight to wait for.
+func (r *readAhead) needsOwnRequest(block uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.listRequests == nil && r.findRequestLocked(block) == nil
 }
 
 // forgetMisses follows the loss of the cached blocks.
