@@ -29,3 +29,27 @@ func TestClientCanAddressANodeOfItsPreviousHistory(t *testing.T) {
 		s.requireEqual("the request fails", err != nil, true)
 	})
 }
+
+// The restored cluster has a lower map version than the client, so only the history in the reply shows the restore.
+func TestPingDetectsAnotherHistoryWithALowerMapVersion(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		restoreServers := s.copyServers(memberLetters)
+		for range 6 {
+			s.applyToMembers("A", (*nodeHost).cutPower)
+			s.applyToMembers("A", (*nodeHost).startProcess)
+			time.Sleep(registrationDelay)
+		}
+		running := clientcluster.NewClient(clientcluster.Options{Network: s.admin, Clock: newSkewedClock(0).readTime, Seeds: s.monitors.endpoints, Seed: 1})
+		defer running.AwaitBackground()
+		defer running.CancelBackground()
+		_, err := running.FetchMap(s.ctx)
+		s.requireSuccess("fetch the map", err)
+		lostView := running.GetView()
+		restoreServers()
+		pinged := []placement.NodeID{s.getMember('B').id}
+		s.requireEqual("the ping fails", running.PingNodes(lostView, pinged).AwaitSuccesses(s.ctx, 1) != nil, true)
+		s.requireSuccess("change the history", s.waitUntil(func() error { return checkEqual(running.GetView().RestoreCount, uint32(1)) }))
+		s.requireEqual("the restored map has a lower version", running.GetView().Version < lostView.Version, true)
+		s.requireSuccess("ping in the restored history", running.PingNodes(running.GetView(), pinged).AwaitSuccesses(s.ctx, 1))
+	})
+}

@@ -149,13 +149,18 @@ func (c *Client) sendMapRequest(node placement.NodeID, backoff *mapRequestBackof
 		return
 	}
 	view := c.view.Load()
-	// After a restore, the process that answers can seem to precede the one in view.
-	source := view.endpoints[node-1]
-	source.Registration = placement.Registration{}
+	source := view.getMapSource(node)
 	c.Network.Send(source, transport.ClassControl, &wire.GetMap{Since: view.Version},
 		transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
 				_ = c.handleMapReply(source, reply) // An operation that still needs a newer map asks again.
 			}
 		}))
+}
+
+// getMapSource returns the endpoint of node without its registration. After a restore, the process that answers can seem to precede the one in v.
+func (v *View) getMapSource(node placement.NodeID) transport.Endpoint {
+	source := v.endpoints[node-1]
+	source.Registration = placement.Registration{}
+	return source
 }

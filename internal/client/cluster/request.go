@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -77,7 +78,21 @@ func (c *Client) SendToNodes(view *View, nodes []placement.NodeID, request wire.
 	return collector
 }
 
-// PingNodes sends a request without effect to each of nodes.
+// PingNodes asks each of nodes for the changes of its map. A node of another history counts as failed, whatever its map version.
+// The transport leaves that check of a map update to its caller.
 func (c *Client) PingNodes(view *View, nodes []placement.NodeID) *fanout.Collector {
-	return c.SendToNodes(view, nodes, &wire.GetMap{Since: view.Version})
+	collector := fanout.NewCollector(len(nodes))
+	for _, node := range nodes {
+		completion := collector.AddRequest(node)
+		c.SendRequest(view, node, transport.ClassControl, &wire.GetMap{Since: view.Version}, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+			if err == nil {
+				if err := c.handleMapReply(view.getMapSource(node), reply); errors.Is(err, placement.ErrHistoryConflict) {
+					completion.Complete(nil, err)
+					return
+				}
+			}
+			completion.Complete(reply, err)
+		}))
+	}
+	return collector
 }
