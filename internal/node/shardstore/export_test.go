@@ -48,3 +48,19 @@ const MaxStalledShardCount = maxStalledShardCount
 
 // GetStalledSize returns the memory of the shards whose latest fold has failed.
 func (s *Store) GetStalledSize() int64 { return s.stalledSize.Load() }
+
+// CountStoredRuns returns the number of runs in the shard's run files, whose indexes must be in memory.
+func (s *Store) CountStoredRuns(key Key) (count int) {
+	shard := s.findShard(key)
+	for level := range shard.runIndexes {
+		count += len(shard.runIndexes[level].Load().listRuns())
+	}
+	return count
+}
+
+// CountReads has the effect of readCount reads on the shard's folds.
+func (s *Store) CountReads(key Key, readCount int) {
+	for range readCount {
+		s.countRead(s.findShard(key))
+	}
+}

@@ -16,7 +16,9 @@ var errNotRetained = errors.New("cannot retain deltas")
 
 // foldShard moves the shard's runs into its files, trims the files, and rewrites
 // the header at the end of the log. Parts and reads continue meanwhile.
-func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas bool) (err error) {
+//
+// A fold that only has to free memory is incremental: it may retain small deltas in the log, and leave several runs and gaps in a run file.
+func (s *Store) foldShard(ctx context.Context, shard *shard, isIncremental bool) (err error) {
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
 	defer func() { s.noteFoldResult(shard, err) }()
@@ -31,8 +33,11 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas 
 	if s.checkSpace() != nil {
 		mode = fullDiskMode
 	}
-	err = s.foldShardLocked(ctx, shard, mode, retainsSmallDeltas)
-	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && (mode != FoldInPlace || retainsSmallDeltas) {
+	err = s.foldShardLocked(ctx, shard, mode, isIncremental)
+	if errors.Is(err, errGapTooSmall) {
+		err = s.foldShardLocked(ctx, shard, mode, isIncremental)
+	}
+	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && (mode != FoldInPlace || isIncremental) {
 		// A patch replaces a bad sector only if the fold writes it. This attempt omits no delta of a window that it writes.
 		if mode != FoldInPlace {
 			mode = foldAllRunFiles
@@ -45,19 +50,22 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, retainsSmallDeltas 
 	return err
 }
 
-func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode, retainsSmallDeltas bool) error {
+func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode, isIncremental bool) error {
 	shard.mutex.RLock()
 	folded, runs, extent := shard.header, shard.runs, shard.extent
 	shard.mutex.RUnlock()
 	if folded.IsDropped {
 		return nil
 	}
-	var retained slotSet
-	plan := planFold(mode, &folded, runs, extent)
-	if isNewFork := folded.Image != nil && folded.FoldedVersion == 0; isNewFork && mode != foldAllRunFiles && plan.writesRunFile && folded.RunFiles.getEnd() <= extent {
-		plan.firstLevel = newerLevel // A snapshot never folds again, so its older run file can stay shared.
+	// This fold may overwrite the runs that the previous one has replaced.
+	if err := s.log.WaitDurable(shard.foldSequence); err != nil {
+		return err
 	}
-	if retainsSmallDeltas && plan.firstLevel == levelCount {
+	plan := shard.selectPlan(mode, &folded, runs, extent, isIncremental)
+	shard.reusableRunFile = nil
+	shard.readCount.Store(0)
+	var retained slotSet
+	if isIncremental && plan.firstLevel == levelCount {
 		retained = selectRetainedSlots(runs, min(extent, folded.FileExtent))
 		runs = excludeSlots(runs, retained)
 	}
@@ -84,7 +92,7 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 		err = s.commitRetainedSlots(shard, next, retained)
 	} else {
 		next.FoldedVersion = folded.AppliedLSN
-		err = s.commitHeader(shard, next, nil, s.log.AppendCopy)
+		err = s.commitFold(shard, next)
 	}
 	// After any other error the entry may be durable.
 	if errors.Is(err, wal.ErrFull) {
@@ -93,11 +101,29 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 	if err != nil {
 		return err
 	}
+	if newer := next.RunFiles[newerLevel]; plan.writesRunFile {
+		shard.reusableRunFile = shard.findRunFileIndex(newerLevel, newer)
+	}
 	s.counters.folds.Add(1)
 	if extent == 0 && folded.FileExtent > 0 {
 		return s.removeOwnFile(shard.key, &folded)
 	}
 	return nil
+}
+
+// commitFold is commitHeader for the end of a fold. If that has changed only the runs of the newer file, it
+// leaves the entry to the next flush of the log: a restart without the entry finds all previous runs and parts.
+func (s *Store) commitFold(shard *shard, next header) error {
+	expected := shard.header
+	expected.FoldedSerial, expected.FoldedVersion = next.FoldedSerial, next.FoldedVersion
+	previous, newer := expected.RunFiles[newerLevel], next.RunFiles[newerLevel]
+	if expected.RunFiles[newerLevel] = newer; next != expected || newer == previous || !newer.isSameUse(previous) {
+		return s.commitHeader(shard, next, nil, s.log.AppendCopy)
+	}
+	return s.commitHeader(shard, next, nil, func(encoding []byte) (location wal.Location, _ wal.Sequence, err error) {
+		location, shard.foldSequence, err = s.log.AppendCopy(encoding)
+		return location, 0, err
+	})
 }
 
 // finishImage cuts folded.Image off at extent, and retains and writes it if it is new. It returns foldErr unless that is nil.
@@ -153,7 +179,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	if isNew {
 		file, err = s.createOwnFile(shard.key, state)
 	} else {
-		file, err = s.openFoldedFiles(shard, *state)
+		file, err = s.openFoldedFiles(shard, *state, plan)
 	}
 	if err != nil {
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
@@ -185,7 +211,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 }
 
 // openFoldedFiles is openFile with run files whose reads bypass the page cache, since a merge reads them once.
-func (s *Store) openFoldedFiles(shard *shard, state header) (*shardFile, error) {
+func (s *Store) openFoldedFiles(shard *shard, state header, plan foldPlan) (*shardFile, error) {
 	references := state.RunFiles
 	state.RunFiles = manifest{}
 	file, err := s.openFile(shard, &state, disk.OpenRandom)
@@ -193,7 +219,7 @@ func (s *Store) openFoldedFiles(shard *shard, state header) (*shardFile, error) 
 		return nil, err
 	}
 	for level, reference := range references {
-		if reference.ID == 0 {
+		if reference.ID == 0 || plan.isAppend {
 			continue
 		}
 		if file.runFiles[level], err = s.openRunFile(shard, level, reference, disk.OpenUnbuffered); err != nil {
@@ -236,7 +262,7 @@ func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, p
 	m.output.startRun(state, plan, pace)
 	m.fileExtent, m.keptRuns, m.writesWholeWindows = state.FileExtent, keptRuns, plan.writesWholeWindows
 	// The incomplete reference lets the caller remove a new file after a failure.
-	state.RunFiles[plan.firstLevel] = m.output.result.reference
+	state.RunFiles[plan.getOutputLevel()] = m.output.result.reference
 	if err := s.writeWindows(w, end, m, pace); err != nil {
 		return err
 	}
@@ -245,7 +271,7 @@ func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, p
 		return err
 	}
 	if clear(state.RunFiles[plan.firstLevel:]); index != nil {
-		state.RunFiles[plan.firstLevel] = index.reference
+		state.RunFiles[plan.getOutputLevel()] = index.reference
 		w.shard.unpublishedRunIndex.Store(index)
 	}
 	return nil

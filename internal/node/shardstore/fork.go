@@ -147,6 +147,7 @@ func (f *fork) captureSource(source *shard) error {
 		return err
 	}
 	state := &source.header
+	source.reusableRunFile = nil
 	f.sourceState, f.runs, f.captured = state.ShardState, source.runs, header{FileExtent: state.FileExtent, RunFiles: state.RunFiles}
 	if state.Image != nil {
 		f.captured.Image = &image{}

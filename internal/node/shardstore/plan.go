@@ -13,6 +13,9 @@ const (
 	FoldInPlace
 	// FoldToRunFiles uses run files even for shards that are too small to gain from them. Tests set it.
 	FoldToRunFiles
+	// FoldEagerly is FoldByCost that merges as if every shard served reads. It saves the further pages that reads need just after
+	// a failover. It is off because it writes each delta twice as often. Benchmarks set it; see journal/compaction-cost.md.
+	FoldEagerly
 	// foldAllRunFiles is FoldToRunFiles that always replaces both run files, with foldPlan.writesWholeWindows.
 	foldAllRunFiles
 )
@@ -34,8 +37,10 @@ const (
 type foldPlan struct {
 	// firstLevel is the oldest level whose file the fold replaces, or levelCount for none.
 	firstLevel int
-	// writesRunFile permits a new file at firstLevel. Otherwise all deltas go to the shard file.
+	// writesRunFile permits a new run. Otherwise all deltas go to the shard file.
 	writesRunFile bool
+	// writesNewerFile puts that run at newerLevel instead of firstLevel.
+	writesNewerFile bool
 	// reusedFile, unless it is nil, is the newer run file, which stays. The fold replaces all but its first keptRunCount
 	// runs by one of at most maxRunSize bytes.
 	reusedFile   *runFileIndex
@@ -47,6 +52,13 @@ type foldPlan struct {
 	isAppend bool
 }
 
+func (p *foldPlan) getOutputLevel() int {
+	if p.writesNewerFile {
+		return newerLevel
+	}
+	return p.firstLevel
+}
+
 // listKeptRuns returns the stored runs of file that the fold does not merge. They precede all others.
 func (p *foldPlan) listKeptRuns(file *shardFile) (runs []*runIndex) {
 	for _, opened := range file.runFiles[:p.firstLevel] {
@@ -55,7 +67,28 @@ func (p *foldPlan) listKeptRuns(file *shardFile) (runs []*runIndex) {
 	return append(runs, p.reusedFile.listRuns()[:p.keptRunCount]...)
 }
 
-// planFold chooses the plan for a fold of runs into a shard that has state and extent.
+// selectPlan chooses the plan for a fold of runs into the shard, which has state and extent. The caller holds fileLock.
+func (h *shard) selectPlan(mode FoldMode, state *header, runs []*run, extent slot, isIncremental bool) foldPlan {
+	plan, needsMerge := planFold(mode, state, runs, extent), h.needsMergeForReads()
+	newer := state.RunFiles[newerLevel]
+	if needsMerge && plan.firstLevel == levelCount && newer.ID != 0 {
+		plan = foldPlan{firstLevel: newerLevel, writesRunFile: true}
+	}
+	isLazy := mode != FoldEagerly && !needsMerge && !h.isMergeCheaperThanReads(estimateRunSize(runs, extent))
+	switch {
+	case !plan.writesRunFile || mode == foldAllRunFiles || state.RunFiles.getEnd() > extent:
+	case state.Image != nil && state.FoldedVersion == 0:
+		plan.firstLevel = newerLevel // A snapshot never folds again, so its older run file can stay shared.
+	case !isIncremental:
+	case newer.ID == 0:
+		return planTieredFold(state, nil, runs, extent, isLazy)
+	case h.reusableRunFile != nil && h.reusableRunFile.reference == newer:
+		return planTieredFold(state, h.reusableRunFile, runs, extent, isLazy)
+	}
+	return plan
+}
+
+// planFold returns a plan that writes no existing run file.
 func planFold(mode FoldMode, state *header, runs []*run, extent slot) foldPlan {
 	var addedSize float64
 	for _, r := range runs {
@@ -64,7 +97,7 @@ func planFold(mode FoldMode, state *header, runs []*run, extent slot) foldPlan {
 	files := &state.RunFiles
 	olderSize, newerSize := float64(files[olderLevel].Size), float64(files[newerLevel].Size)
 	switch {
-	case files.isEmpty() && (mode == FoldInPlace || mode == FoldByCost && !isRunFileCheaper(runs, addedSize, min(extent, state.FileExtent))):
+	case files.isEmpty() && (mode == FoldInPlace || (mode == FoldByCost || mode == FoldEagerly) && !isRunFileCheaper(runs, addedSize, min(extent, state.FileExtent))):
 		return foldPlan{firstLevel: levelCount}
 	case mode == FoldInPlace:
 		return foldPlan{firstLevel: olderLevel}

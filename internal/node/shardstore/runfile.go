@@ -123,7 +123,7 @@ func (x *runFileIndex) listRuns() []*runIndex {
 
 // findGap returns the lowest offset from which size bytes overlap no live run, and the end of that gap.
 func (x *runFileIndex) findGap(size int64) (offset, end int64) {
-	for _, live := range slices.SortedFunc(slices.Values(x.runs), func(a, b *runIndex) int { return cmp.Compare(a.offset, b.offset) }) {
+	for _, live := range slices.SortedFunc(slices.Values(x.listRuns()), func(a, b *runIndex) int { return cmp.Compare(a.offset, b.offset) }) {
 		if offset+size <= live.offset {
 			return offset, live.offset
 		}

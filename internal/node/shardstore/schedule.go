@@ -45,7 +45,7 @@ func (s *Store) runFolds(ctx context.Context) {
 		case <-timeout:
 			for _, candidate := range s.listFoldCandidates() {
 				if candidate.pendingSize > 0 && s.runCount.Load() == runCount {
-					candidate.retainsSmallDeltas = false
+					candidate.isIncremental = false
 					pool.startFold(ctx, candidate)
 				}
 			}
@@ -95,7 +95,7 @@ type foldCandidate struct {
 	pendingSize                 int64
 	runCount                    int
 	needsTrim                   bool
-	retainsSmallDeltas          bool
+	isIncremental               bool
 	// priority is the memory times its age. Each fold has a fixed cost, so that order needs the fewest folds: a shard's turn
 	// comes in proportion to the square root of its rate.
 	priority float64
@@ -124,7 +124,7 @@ func (p *foldPool) startFold(ctx context.Context, candidate foldCandidate) {
 	}
 	s.scheduledSize.Add(candidate.pendingSize)
 	s.tasks.Go(func() {
-		err := s.foldShard(ctx, candidate.shard, candidate.retainsSmallDeltas)
+		err := s.foldShard(ctx, candidate.shard, candidate.isIncremental)
 		s.scheduledSize.Add(-candidate.pendingSize) // After a failure, other folds must free that memory.
 		s.waitAfterFailure(ctx, err, p.signal)
 		candidate.shard.isScheduled.Store(false)
@@ -148,7 +148,7 @@ func (p *foldPool) foldDueShards(ctx context.Context) {
 	candidates := s.listFoldCandidates()
 	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.priority, a.priority) })
 	for _, candidate := range candidates {
-		if (candidate.runCount >= maxRunCount || excessSize > 0 && candidate.runCount > 0) && !candidate.shard.isScheduled.Load() {
+		if (candidate.runCount >= maxRunCount || candidate.shard.needsMergeForReads() || excessSize > 0 && candidate.runCount > 0) && !candidate.shard.isScheduled.Load() {
 			excessSize -= candidate.pendingSize
 			p.startFold(ctx, candidate)
 		}
@@ -211,7 +211,7 @@ func (s *Store) listFoldCandidates() []foldCandidate {
 		shard.mutex.RLock()
 		candidates[index] = foldCandidate{
 			shard: shard, oldestSegment: shard.oldestSegment, runCount: len(shard.runs), needsTrim: shard.needsTrim(),
-			foldedSerial: shard.header.FoldedSerial, pendingSize: shard.pendingSize, retainsSmallDeltas: !shard.needsTrim(),
+			foldedSerial: shard.header.FoldedSerial, pendingSize: shard.pendingSize, isIncremental: !shard.needsTrim(),
 			priority: float64(shard.pendingSize) * float64(s.runCount.Load()-shard.firstRunCount+1),
 		}
 		shard.mutex.RUnlock()

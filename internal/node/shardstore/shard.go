@@ -47,6 +47,14 @@ type shard struct {
 	fileLock ioLock
 	// fileWaiterCount, while positive, suspends the pauses of the fold that holds fileLock.
 	fileWaiterCount atomic.Int32
+	// reusableRunFile, unless it is nil, is the newer run file that the latest fold of this process has written and committed,
+	// and that no fork shares. No other existing run file is ever written. fileLock guards it.
+	reusableRunFile *runFileIndex
+	// foldSequence is that of the latest entry for whose flush commitFold has not waited. fileLock guards it.
+	foldSequence wal.Sequence
+	// readCount counts the clients' reads since the start of the latest fold.
+	readCount atomic.Int64
+
 	// writeLock is held from the validation of a change until it is durable and published.
 	writeLock ioLock
 	stream    stream

@@ -102,7 +102,7 @@ type Store struct {
 	// foldCredit is the sum of the credits of the running folds, and scheduledSize the memory that background folds will free.
 	foldCredit, scheduledSize atomic.Int64
 	isRecovered               atomic.Bool
-	// hasManyRuns is set when a shard has maxRunCount runs.
+	// hasManyRuns is set when a shard has maxRunCount runs, or needs a merge for its reads.
 	hasManyRuns atomic.Bool
 	// bufferedShardCount is the number of shards with runs.
 	bufferedShardCount atomic.Int64
