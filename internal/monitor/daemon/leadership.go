@@ -67,9 +67,8 @@ func (t *heartbeatTable) isBetterLeader(leader *wire.MonitorReport, getMap func(
 				}
 			}
 		}
-	} else if heardNodes = leader.HeardNodes; !leader.IsLeader || leader.StoreID == 0 {
-		// A monitor of release 0.2.0 has no StoreID, and does not say which nodes it hears.
-		return !leader.IsLeader
+	} else if heardNodes = leader.HeardNodes; !leader.IsLeader {
+		return true
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -31,7 +31,6 @@ func TestFollowerTakesOverOnlyIfMoreNodesReachIt(t *testing.T) {
 	assert.True(t, table.isBetterLeader(&wire.MonitorReport{StoreID: 1, HeardNodes: []placement.NodeID{1, 2}}, getMap, termTime, now), "it leads only Raft")
 	assert.False(t, table.isBetterLeader(createReport(1), getMap, termTime, now), "node 2 does not search")
 	assert.False(t, table.isBetterLeader(createReport(2, 3), getMap, termTime, now), "node 3 would lose its leader")
-	assert.False(t, table.isBetterLeader(&wire.MonitorReport{IsLeader: true}, getMap, termTime, now), "release 0.2.0 lists no nodes")
 	assert.False(t, table.isBetterLeader(nil, getMap, now.Add(-time.Second), now), "the leader is new")
 	stored.Nodes[2].IsUp = true
 	assert.False(t, table.isBetterLeader(nil, getMap, termTime, now), "the leader does not answer, but serves node 3")
