@@ -43,6 +43,7 @@ A small model, which is not in this repository, had compared variants of the las
 - The leader cached map updates by version, but a tick can pass without a new version. Heartbeat replies so carried an old tick, and a restarted node could not join until the map changed.
 - Ending the leases at a change of history was not enough. A read that was already retrying was sent again under the new history, and returned its block. 2 of 2,500 seeds showed that.
 - A client panicked at a request to a node that only the lost history had.
+- A leader appended a timeline after each store error, ten a second. Seven minutes of errors in only some operations so dropped the timeline of every node.
 - Empty monitors counted as healthy until the first heartbeat, so `cluster up` succeeded beside them.
 
 ## Costs

@@ -32,6 +32,9 @@ About 6,000 seeds ran on the new code while it was being written. They found:
 | A client that changed its history panicked at a request to a node that only the lost history had | 1, under a mutation | Fixed |
 | A chunk without any copy is not listed, and an export misses it once its blocks are overwritten | About 1 of 500 | Known issue. The operator of the seeds opens and closes each database |
 | A purged database reappears from restored disks | 1 | Documented. A member that has purged a name equals one that never had it |
+| A node conflicted with the map that `restore-map` had just taken from it. It had reported its disk's position, and its first write then stored the later one of its process | 1 of about 4,000 | Fixed. The command also takes a process's history if that continues the disks' |
+| The same, because a delayed heartbeat reply of the lost monitors arrived after the node's answer | 1 of about 4,000 | Fixed. The answer is now a promise to adopt no later position. A gap before the new timeline would not cover a later election, and would cover absent nodes |
+| The reply of `restore-map` was lost, and the simulated operator repeated the refused command forever | 2 of about 4,000 | The error now says that nothing is left. The operator accepts it only if the monitors have gained a position that it sent |
 
 A seed has about 260 commits and 60 opens, and takes about 1.1 core-seconds, measured on a loaded machine. The profile is flat, so only less traffic would make it cheaper.
 200 seeds had 322 incidents, 194 committed and 127 refused or aborted recoveries, and 102 restored maps.

@@ -30,13 +30,27 @@ func (m *Monitor) generateTimelineID() uint64 {
 	return rand.NewPCG(m.options.Seed, m.timelineCount.Add(1)).Uint64() | 1
 }
 
+// termWrites has the positions at which a monitor's own writes in one term can have left the store.
+type termWrites struct {
+	term uint64
+	// attempted differs from confirmed after a failed save, which may have been committed.
+	confirmed, attempted placement.HistoryPosition
+}
+
 // startTimeline makes the first write of a term, and returns its map. The store may be a restored one, so no leader continues another's timeline.
-func (m *Monitor) startTimeline(ctx context.Context) (*placement.Map, error) {
+// It continues its own after a store error, because repeated errors would otherwise push the nodes' timeline off the list.
+func (m *Monitor) startTimeline(ctx context.Context, term uint64) (*placement.Map, error) {
 	loadCtx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
 	stored, err := m.options.Store.LoadMap(loadCtx)
 	if err != nil || stored != nil && !stored.HasTimelines() {
 		return stored, err
+	}
+	if m.writes.term != term {
+		m.writes = termWrites{term: term}
+	} else if position := stored.GetPosition(); stored != nil && (position == m.writes.confirmed || position == m.writes.attempted) {
+		m.writes.confirmed = position
+		return stored, nil
 	}
 	if stored == nil {
 		first := m.options.InitialMap.StartHistory(m.generateTimelineID())
@@ -120,7 +134,8 @@ func (c *change) restoreMap(request *wire.RestoreMap) (*placement.Map, error) {
 		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 	}
 	if c.base.History.CoversPosition(restored.GetPosition()) {
-		return nil, fmt.Errorf("%w: the monitors hold map version %d, which is not older than the nodes' version %d",
+		return nil, fmt.Errorf("%w: the monitors hold map version %d, which is not older than the nodes' version %d; "+
+			"nothing is left to restore, as after an attempt whose reply was lost",
 			wire.StatusInvalid, c.base.Version, restored.GetVersion())
 	}
 	c.logger.Warn("an operator restored the map", "map_version", restored.Version, "position", restored.GetPosition().String())

@@ -51,6 +51,8 @@ type Monitor struct {
 	wake chan struct{}
 	// timelineCount is the number of calls of generateTimelineID.
 	timelineCount atomic.Uint64
+	// writes belongs to the goroutine of Run.
+	writes termWrites
 
 	mutex sync.Mutex
 	// leader is nil unless this monitor leads.
@@ -93,7 +95,7 @@ func waitForTimeout(ctx context.Context, timeout time.Duration, wake <-chan stru
 
 // leadTerm returns at the first error, since a failed save leaves the stored version unknown.
 func (m *Monitor) leadTerm(ctx context.Context, term uint64) error {
-	current, err := m.startTimeline(ctx)
+	current, err := m.startTimeline(ctx, term)
 	if err != nil {
 		return err
 	}
@@ -141,7 +143,12 @@ func (m *Monitor) saveMap(ctx context.Context, previous, next *placement.Map) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, servertiming.StoreTimeout)
 	defer cancel()
-	return m.options.Store.SaveMap(ctx, previous, next)
+	m.writes.attempted = next.GetPosition()
+	if err := m.options.Store.SaveMap(ctx, previous, next); err != nil {
+		return err
+	}
+	m.writes.confirmed = m.writes.attempted
+	return nil
 }
 
 func (m *Monitor) resignLeadership() {

@@ -7,9 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/monitor"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // unreadableRecordStore always leads, and fails only LoadDiskRecords.
@@ -21,7 +22,7 @@ func (unreadableRecordStore) LoadDiskRecords(context.Context) (wire.DiskRecords,
 	return nil, syscall.EIO
 }
 
-func TestKnownBugRepeatedStoreErrorsDropTheTimelineOfTheNodes(t *testing.T) {
+func TestRepeatedStoreErrorsKeepTheTimelineOfTheNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startMonitor(t, 3, 8)
 		f.runFor(time.Second)
@@ -31,6 +32,7 @@ func TestKnownBugRepeatedStoreErrorsDropTheTimelineOfTheNodes(t *testing.T) {
 		defer cancel()
 		monitor.New(monitor.Options{Store: unreadableRecordStore{f.store}, Network: emptyNodes{}}).Run(ctx)
 		_, err := nodeHistory.MergeHistory(&f.getMap().History)
-		knownbug.ExpectFailure(t, "each store error appends a timeline", err)
+		require.NoError(t, err)
+		require.Len(t, f.getMap().History.Timelines, len(nodeHistory.Timelines)+1, "one for the new term")
 	})
 }

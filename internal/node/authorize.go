@@ -23,6 +23,10 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		return cmp.Or(authorizeName(peer, request.Name), authorizeName(peer, cmp.Or(request.Part.Source.Name, request.Name)))
 	case interface{ GetRoute() *wire.Route }:
 		return authorizeName(peer, request.GetRoute().Name)
+	case *wire.GetMap:
+		if request.IsStored && peer.Role != transport.RoleAdmin {
+			return fmt.Errorf("%w: the stored map needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, peer.Role)
+		}
 	case *wire.Heartbeat:
 		if peer.Role != transport.RoleNode {
 			return fmt.Errorf("%w: %T needs a node certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -15,6 +16,12 @@ import (
 
 const maxQueuedUpdateCount = 16
 
+type heartbeatReply struct {
+	*wire.MapUpdate
+	// sendTime is that of the heartbeat.
+	sendTime time.Time
+}
+
 // runHeartbeats reports to the leading monitor, whose replies advance the cluster map.
 func (n *Node) runHeartbeats() {
 	ticker := time.NewTicker(servertiming.HeartbeatInterval)
@@ -23,7 +30,7 @@ func (n *Node) runHeartbeats() {
 	// silentIndex is the monitor that accepted the last heartbeat and then did not answer in time, or -1.
 	silentIndex := -1
 	var cause error
-	updates := make(chan *wire.MapUpdate, maxQueuedUpdateCount)
+	updates := make(chan heartbeatReply, maxQueuedUpdateCount)
 	trigger := newFlushTrigger(n.heartbeatRequest)
 	var followerTime time.Time
 	for n.awaitDiskProgress(monitors) && n.handleMonitorUpdates(updates) {
@@ -79,7 +86,7 @@ func (n *Node) runHeartbeats() {
 }
 
 // notifyFollowers lets any later leader name this process as placement.Node.Predecessor.
-func (n *Node) notifyFollowers(monitors []transport.Endpoint, leaderIndex int, request *wire.Heartbeat, updates chan *wire.MapUpdate) {
+func (n *Node) notifyFollowers(monitors []transport.Endpoint, leaderIndex int, request *wire.Heartbeat, updates chan heartbeatReply) {
 	for index, monitor := range monitors {
 		if index != leaderIndex {
 			n.sendHeartbeat(monitor, request, updates)
@@ -97,15 +104,15 @@ func (n *Node) getMinHeartbeatInterval() time.Duration {
 
 // sendHeartbeat returns the channel for the outcome. The reply's update goes to updates even if
 // the caller no longer waits: a large map would otherwise be sent again for as long as it is late.
-func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat, updates chan *wire.MapUpdate) <-chan error {
-	outcome := make(chan error, 1)
+func (n *Node) sendHeartbeat(monitor transport.Endpoint, request *wire.Heartbeat, updates chan heartbeatReply) <-chan error {
+	outcome, sendTime := make(chan error, 1), time.Now()
 	n.options.Network.Send(monitor, transport.ClassControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 		var body *wire.MapUpdate
 		if err == nil {
 			body, err = wire.GetBody[*wire.MapUpdate](reply)
 		}
 		if err == nil {
-			channels.TrySend(updates, body)
+			channels.TrySend(updates, heartbeatReply{body, sendTime})
 		}
 		outcome <- err
 	}))
@@ -124,10 +131,14 @@ func (n *Node) awaitHeartbeat(outcome <-chan error) error {
 }
 
 // handleMonitorUpdates returns false after a fatal error.
-func (n *Node) handleMonitorUpdates(updates <-chan *wire.MapUpdate) bool {
+func (n *Node) handleMonitorUpdates(updates <-chan heartbeatReply) bool {
 	for len(updates) > 0 {
+		reply := <-updates
+		if !n.history.ReleasePosition(reply.sendTime) {
+			continue
+		}
 		// The monitors refuse the next heartbeat of a node that conflicts with them.
-		if err := n.handleMonitorUpdate(<-updates); err != nil && !errors.Is(err, placement.ErrHistoryConflict) {
+		if err := n.handleMonitorUpdate(reply.MapUpdate); err != nil && !errors.Is(err, placement.ErrHistoryConflict) && !errors.Is(err, diskhistory.ErrPositionHeld) {
 			n.options.OnFatalError(err)
 			return false
 		}

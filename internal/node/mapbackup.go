@@ -40,6 +40,9 @@ func readMapBackup(fileSystem disk.FileSystem, tracker *diskhistory.Tracker) (*p
 
 // createMapUpdate answers request from the current map, or else from the backup.
 func (n *Node) createMapUpdate(request *wire.GetMap) (*wire.MapUpdate, error) {
+	if request.IsStored {
+		n.history.HoldPosition()
+	}
 	clusterMap, reply := cmp.Or(n.clusterMap.Load(), n.mapBackup), &wire.MapUpdate{}
 	if request.IsStored && n.history.GetState() != diskhistory.Written {
 		clusterMap = n.mapBackup
@@ -51,6 +54,8 @@ func (n *Node) createMapUpdate(request *wire.GetMap) (*wire.MapUpdate, error) {
 		reply.Update.History = *n.history.GetDiskHistory()
 	} else if clusterMap == nil {
 		return nil, errNoMap
+	} else if followed := n.history.GetHistory(); request.IsFollowed && followed != nil {
+		reply.Update.History = *followed
 	}
 	return reply, nil
 }

@@ -249,7 +249,7 @@ func (in *incident) findLostChunks(ctx context.Context, databases operator) (dam
 func (in *incident) isRefused(host *nodeHost) bool {
 	// The list keeps a node for some seconds after its process has ended.
 	report := host.getReport()
-	hasConflict := report != nil && !in.monitors.getMap().History.CoversPosition(report.GetPosition())
+	hasConflict := report != nil && !in.isCovered(report.GetPosition())
 	return host.takeRefusalCount() > 0 || hasConflict && slices.Contains(in.listConflictingNodes(), host.id)
 }
 
@@ -262,13 +262,23 @@ func (c *cluster) listConflictingNodes() (nodes []placement.NodeID) {
 	return nodes
 }
 
+func (in *incident) isCovered(position placement.HistoryPosition) bool {
+	return in.monitors.getMap().History.CoversPosition(position)
+}
+
 func (in *incident) sendMapRestore(isForced bool) error {
 	var endpoints []transport.Endpoint
 	for _, host := range in.listHosts() {
 		endpoints = append(endpoints, host.getEndpoint())
 	}
 	_, err := status.RestoreMap(in.ctx, in.admin, endpoints, isForced, func(request wire.Message) error {
+		if position := request.(*wire.RestoreMap).Update.GetHistory().GetPosition(); !in.isCovered(position) {
+			in.sentPositions = append(in.sentPositions, position)
+		}
 		_, err := in.callLeadingMonitor(in.ctx, request)
+		if err != nil && strings.Contains(err.Error(), "nothing is left to restore") && slices.ContainsFunc(in.sentPositions, in.isCovered) {
+			return nil // An earlier request has restored the map, and its reply was lost.
+		}
 		return err
 	})
 	return err

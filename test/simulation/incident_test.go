@@ -55,6 +55,8 @@ type incident struct {
 	displaced *machineSnapshot
 	// needsMapRestore says that the operator keeps the history of the nodes, which the monitors lack.
 	needsMapRestore bool
+	// sentPositions has the position of each RestoreMap that the monitors lacked when it was sent.
+	sentPositions []placement.HistoryPosition
 	// admitClients is not nil while the applications wait for a recovery that names every node.
 	admitClients func()
 	// endLosses has the results of lossModel.beginLoss.

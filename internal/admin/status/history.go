@@ -19,6 +19,8 @@ type storedMap struct {
 	history *placement.History
 	// clusterMap is nil if the node has stored none. It can be earlier than history.
 	clusterMap *placement.Map
+	// followed is the map and the history of the node's process, or nil. A process that has not written yet stores them with its first write.
+	followed *placement.Map
 }
 
 // RestoreMap gives the monitors the longest history of the nodes, and the newest map in it, which it returns. It fails if two nodes conflict,
@@ -56,6 +58,17 @@ func mergeStoredMaps(stored []storedMap) (newest *placement.Map, _ error) {
 		}
 		if answer.clusterMap.GetVersion() > newest.GetVersion() {
 			newest = answer.clusterMap
+		}
+	}
+	// A process of another history, as that of empty monitors, has written nothing, and restarts.
+	for _, answer := range stored {
+		if answer.followed == nil {
+			continue
+		}
+		if merged, err := longest.MergeHistory(&answer.followed.History); err == nil {
+			if longest = merged; answer.followed.Version > newest.GetVersion() {
+				newest = answer.followed
+			}
 		}
 	}
 	if newest == nil {
@@ -130,5 +143,15 @@ func fetchStoredMap(ctx context.Context, network transport.Network, endpoint tra
 		return storedMap{}, err
 	}
 	clusterMap, err := (*placement.Map)(nil).ApplyUpdate(&reply.Update)
-	return storedMap{report.Node, reply.Update.GetHistory(), clusterMap}, err
+	if err != nil {
+		return storedMap{}, err
+	}
+	answer := storedMap{node: report.Node, history: reply.Update.GetHistory(), clusterMap: clusterMap}
+	// The first request has stopped the process's history from advancing.
+	if reply, err = transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{IsFollowed: true}); err == nil {
+		answer.followed, err = (*placement.Map)(nil).ApplyUpdate(&reply.Update)
+	} else if errors.Is(err, wire.StatusNotReady) {
+		err = nil // It has no map.
+	}
+	return answer, err
 }

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
 var (
@@ -17,6 +19,8 @@ var (
 	ErrLostHistory = errors.New("the data directory may have lost commits, which would replace newer ones")
 	// ErrHistoryChanged ends a process that has followed another history than the monitors do now. It has written nothing, so a new one can join.
 	ErrHistoryChanged = errors.New("the monitors have changed to another history")
+	// ErrPositionHeld refuses a later position after Tracker.HoldPosition.
+	ErrPositionHeld = errors.New("it keeps its history position for a `picket monitor restore-map`")
 
 	errUnverified = errors.New("the monitors have not accepted its data directory yet")
 )
@@ -53,6 +57,9 @@ type Tracker struct {
 	state   atomic.Uint32
 	current atomic.Pointer[placement.History]
 	key     placement.HistoryKey
+	// holdTime is that of the last HoldPosition, and isHeld is cleared by the next answer of the monitors.
+	holdTime time.Time
+	isHeld   bool
 
 	// storeLock is held while the position file is renamed. It guards fileName and stores.
 	storeLock chan struct{}
@@ -128,6 +135,9 @@ func (t *Tracker) adoptHistory(other *placement.History, needsSignature bool) er
 	if err != nil || merged == t.current.Load() {
 		return err
 	}
+	if t.isHeld && time.Since(t.holdTime) < servertiming.PositionHoldTimeout {
+		return ErrPositionHeld
+	}
 	if needsSignature && (t.key == placement.HistoryKey{} || t.key.ComputeSignature(other) != other.Signature) {
 		return fmt.Errorf("position %v does not have the monitors' signature", other.GetPosition())
 	}
@@ -146,6 +156,23 @@ func (t *Tracker) FollowMonitors(history *placement.History) error {
 		return fmt.Errorf("%w: they are at position %v", ErrHistoryChanged, history.GetPosition())
 	}
 	return err
+}
+
+// HoldPosition keeps the process at its position, which the caller reports to `restore-map`. The restored history branches off there,
+// so a later position of the lost monitors, from a delayed reply or a paused client, would make the node conflict with it.
+func (t *Tracker) HoldPosition() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.holdTime, t.isHeld = time.Now(), true
+}
+
+// ReleasePosition takes the time at which an answered heartbeat was sent. It returns false if that answer predates the hold, and must be ignored.
+func (t *Tracker) ReleasePosition(sendTime time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isCurrent := sendTime.After(t.holdTime)
+	t.isHeld = t.isHeld && !isCurrent
+	return isCurrent
 }
 
 // SetKey sets the key of AdoptClientHistory.

@@ -11,13 +11,17 @@ import (
 type GetMap struct {
 	Since uint64
 	// IsStored asks a node for the map and the history on which its disk depends, in place of those that its process follows.
+	// The node then adopts no later position until the monitors answer it. It needs the admin role.
 	IsStored bool
+	// IsFollowed asks a node for the history that its process follows, in place of that of its map, which can be earlier.
+	IsFollowed bool
 }
 
 // CodeFields implements codec.Value.
 func (g *GetMap) CodeFields(c *codec.Codec) {
 	if codec.CodeInteger(c, &g.Since); c.HasVersion(version4) {
 		codec.CodeBool(c, &g.IsStored)
+		codec.CodeBool(c, &g.IsFollowed)
 	}
 }
 
