@@ -15,8 +15,9 @@ import (
 type Dispute struct {
 	// candidates has one entry for each source that has a record or a marker.
 	candidates []wire.LogEntry
-	// records is the result of FetchDisputedRecords.
-	records disputedRecords
+	// records is the result of FetchDisputedRecords, and copyCounts the number of sources that have each, by checksum.
+	records    disputedRecords
+	copyCounts map[uint64]int
 }
 
 func (d *Dispute) getLSN() uint64 { return d.candidates[0].Record.LSN }

@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,8 +16,8 @@ const (
 	markerChecksum = 0x6469737075746564
 	// markerLayout is the layout of the records in a marker's payload, which is stored.
 	markerLayout codec.Version = 3
-	// maxMarkerSize keeps a marker within one message and one log entry. A client's record has at most 1 MiB, and a group at most five records for one LSN.
-	maxMarkerSize = wire.MaxMessageSize * 3 / 4
+	// maxMarkerSize keeps a marker within one message and one log entry. A client's record has at most 3 MiB, so two always fit.
+	maxMarkerSize = wire.MaxMessageSize * 7 / 8
 )
 
 // disputedRecords is the payload of a marker.
@@ -36,7 +35,10 @@ func (d *Dispute) createMarker() wire.Record {
 	// Exists is set because one record may keep the database that another deletes.
 	marker := wire.Record{Position: d.candidates[0].Record.Position, PreviousChecksum: markerChecksum, OriginEpoch: d.candidates[0].Record.OriginEpoch}
 	marker.Exists = true
-	for records := d.records; len(records) > 0 && marker.Payload == nil; records = records[1:] {
+	// If not all fit, the marker omits those that most other members have.
+	records := slices.Clone(d.records)
+	slices.SortStableFunc(records, func(left, right wire.Record) int { return d.copyCounts[right.Checksum] - d.copyCounts[left.Checksum] })
+	for ; len(records) > 0 && marker.Payload == nil; records = records[1:] {
 		if payload := codec.AppendVersion(nil, &records, markerLayout); len(payload) <= maxMarkerSize {
 			marker.Payload = payload
 		}
@@ -51,6 +53,7 @@ func (u *Union) FetchDisputedRecords(ctx context.Context) error {
 	for disputeIndex := range u.disputes {
 		dispute := &u.disputes[disputeIndex]
 		lsn := dispute.getLSN()
+		dispute.records, dispute.copyCounts = nil, map[uint64]int{}
 		for index, source := range u.sources {
 			if _, isFound := findEntry(u.headers[index].Entries, lsn); !isFound || lsn <= u.Checkpoint.LSN {
 				continue
@@ -65,12 +68,15 @@ func (u *Union) FetchDisputedRecords(ctx context.Context) error {
 
 func (d *Dispute) addRecords(page *wire.LogPage) {
 	for _, entry := range page.Entries {
-		if countCopies(d.candidates, entry) > 0 {
-			d.records = append(d.records, listRecords(entry)...)
+		if countCopies(d.candidates, entry) == 0 {
+			continue
+		}
+		for _, record := range listRecords(entry) {
+			if d.copyCounts[record.Checksum]++; d.copyCounts[record.Checksum] == 1 {
+				d.records = append(d.records, record)
+			}
 		}
 	}
-	slices.SortFunc(d.records, func(left, right wire.Record) int { return cmp.Compare(left.Checksum, right.Checksum) })
-	d.records = slices.CompactFunc(d.records, func(left, right wire.Record) bool { return left.Checksum == right.Checksum })
 }
 
 // listRecords returns the record of entry, or the valid ones in its payload if it is a marker.

@@ -44,7 +44,7 @@ func listUnions(logs []wire.LogPage, minCount int, first ...wire.LogPage) (union
 func FuzzListRecordsOfMarker(f *testing.F) {
 	record := wire.Record{Position: wire.Position{LSN: 1}, Payload: []byte("commit")}
 	record.Checksum = record.ComputeChecksum()
-	marker := (&Dispute{[]wire.LogEntry{{Record: record}}, disputedRecords{record}}).createMarker()
+	marker := (&Dispute{candidates: []wire.LogEntry{{Record: record}}, records: disputedRecords{record}}).createMarker()
 	require.Equal(f, disputedRecords{record}, listRecords(wire.LogEntry{Record: marker}))
 	f.Add(marker.Payload)
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -53,6 +53,21 @@ func FuzzListRecordsOfMarker(f *testing.F) {
 			require.Equal(t, record, actual, "no other record has a valid checksum")
 		}
 	})
+}
+
+func TestMarkerKeepsTheTwoRarestOfThreeLargestRecords(t *testing.T) {
+	dispute := Dispute{copyCounts: map[uint64]int{}}
+	for _, size := range []uint64{1, 2, 2, 3} {
+		record := wire.Record{Position: wire.Position{LSN: 1, Size: size}, Payload: make([]byte, 3<<20)}
+		record.Checksum = record.ComputeChecksum()
+		dispute.candidates = append(dispute.candidates, wire.LogEntry{Record: record})
+	}
+	dispute.addRecords(&wire.LogPage{Entries: dispute.candidates})
+	var sizes []uint64
+	for _, record := range listRecords(wire.LogEntry{Record: dispute.createMarker()}) {
+		sizes = append(sizes, record.Size)
+	}
+	require.Equal(t, []uint64{1, 3}, sizes)
 }
 
 // One record has a quorum, and two clones have sent others. The first member loses its disk, and catches up from any sufficient sources.
