@@ -5,7 +5,7 @@
 //
 // The data source name is a database name, taken literally up to the first '?',
 // or a "file:" URI with a percent-encoded name. Its parameters are config,
-// lock_timeout, owner_address, takeover, and those of SQLite and mattn/go-sqlite3.
+// lock_timeout, owner_address, reacquire, share, takeover, and those of SQLite and mattn/go-sqlite3.
 //
 // The process owns a database while it has a connection to it that is not
 // read-only. Close the sql.DB before exiting, or the next owner has to wait for
@@ -76,12 +76,15 @@ func (c *connector) Driver() driver.Driver { return c.driver }
 
 // Connect takes the lease before SQLite opens the file, so that ctx applies and the error has its cause.
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
-	database, err := engine.Acquire(ctx, c.request)
-	if err != nil {
-		return nil, convertOpenError(err)
+	var database *engine.Database
+	if !linked.UsesAgent(c.request.Parameters) {
+		var err error
+		if database, err = engine.Acquire(ctx, c.request); err != nil {
+			return nil, convertOpenError(err)
+		}
 	}
 	if ctx.Done() == nil {
-		return c.openConnection(database)
+		return c.openConnection(ctx, database)
 	}
 	type result struct {
 		connection driver.Conn
@@ -89,7 +92,7 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	}
 	results := make(chan result)
 	go func() { // SQLite's own open reads the database, and has no context.
-		connection, err := c.openConnection(database)
+		connection, err := c.openConnection(ctx, database)
 		select {
 		case results <- result{connection, err}:
 		case <-ctx.Done():
@@ -106,16 +109,34 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	}
 }
 
-// openConnection takes over the reference to database.
-func (c *connector) openConnection(database *engine.Database) (driver.Conn, error) {
+// openConnection takes over the reference to database, which is nil if the agent owns it.
+func (c *connector) openConnection(ctx context.Context, database *engine.Database) (driver.Conn, error) {
 	connection, handle, err := linked.OpenConnection(&c.driver.SQLite, c.uri)
-	if err != nil {
+	if err != nil && database == nil {
+		return nil, c.convertAgentError(ctx, err)
+	} else if err != nil {
 		if sqliteError, isSQLite := errors.AsType[sqlite3.Error](err); isSQLite && sqliteError.Code == sqlite3.ErrIoErr {
 			err = errors.Join(err, database.GetLastError())
 		}
 		return nil, errors.Join(err, database.Release())
 	}
 	return &Conn{SQLiteConn: connection, handle: handle, database: database}, nil
+}
+
+// convertAgentError adds the cause and the owner to an error of SQLite's open. The agent reports only text.
+func (c *connector) convertAgentError(ctx context.Context, err error) error {
+	failed, hasCause := errors.AsType[*linked.OpenError](err)
+	if !hasCause {
+		return err
+	}
+	err = fmt.Errorf("%w: %s", err, failed.Cause)
+	if sqliteError, _ := errors.AsType[sqlite3.Error](err); sqliteError.Code != sqlite3.ErrBusy {
+		return err
+	}
+	if locked, _ := engine.FindOwner(ctx, c.request); locked != nil {
+		return &LockedError{convertOwner(locked), err}
+	}
+	return &LockedError{cause: err}
 }
 
 // addResultCode makes cause also match a sqlite3.Error with extendedCode.
@@ -131,7 +152,7 @@ func addResultCode(cause error, extendedCode int) error {
 type Conn struct {
 	*sqlite3.SQLiteConn
 	handle   linked.Handle    // Zero after Close.
-	database *engine.Database // Nil after Close.
+	database *engine.Database // Nil after Close, and if the agent owns the database.
 	// checkedFailureCount is the process's failure count at the last successful check.
 	checkedFailureCount uint64
 	// hasFailedTransaction lasts from the failure of an outermost RELEASE or of a batch to the end of the transaction that it leaves.
@@ -148,16 +169,18 @@ var (
 	_ driver.SessionResetter = (*Conn)(nil)
 )
 
+func (c *Conn) isClosed() bool { return c.handle == linked.Handle{} }
+
 // IsValid implements driver.Validator, so that the pool discards a connection
 // whose main database or one of whose attached databases has failed.
 func (c *Conn) IsValid() bool {
-	if c.database == nil || c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
+	if c.isClosed() || c.database != nil && c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
 		return false
 	}
 	if c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit(); c.hasFailedTransaction {
 		return false
 	}
-	if failureCount := engine.GetFailureCount(); failureCount != c.checkedFailureCount {
+	if failureCount := engine.GetFailureCount(); failureCount != c.checkedFailureCount || c.database == nil {
 		if _, err := c.Exec("PRAGMA main.picket_check_connection", nil); err != nil {
 			return false
 		}
@@ -229,12 +252,15 @@ func (c *Conn) queryPragma(schema, name string) (string, error) {
 // Close implements driver.Conn. Closing the last connection to a database releases its lease.
 // If that fails, the error has the code SQLITE_IOERR, and no commit is lost.
 func (c *Conn) Close() error {
-	database := c.database
-	if database == nil {
+	if c.isClosed() {
 		return nil
 	}
+	database := c.database
 	c.database, c.handle = nil, linked.Handle{}
 	closeErr := errors.Join(c.closeStatements(), c.SQLiteConn.Close())
+	if database == nil {
+		return closeErr
+	}
 	if err := database.Release(); err != nil {
 		return errors.Join(closeErr, addResultCode(err, int(sqlite3.ErrIoErr)))
 	}

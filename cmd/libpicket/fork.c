@@ -91,6 +91,7 @@ void picket_prepare_for_fork(void) {
         stat(library.path, &library.status) != 0) {
         return;
     }
+    picket_library_path = library.path;
     library.descriptor = open(library.path, O_RDONLY | O_CLOEXEC);
     const ElfW(Ehdr) *header = location.dli_fbase;
     const ElfW(Phdr) *segments = (const void *)((const char *)header + header->e_phoff);

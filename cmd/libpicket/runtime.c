@@ -226,6 +226,7 @@ const char *picket_start_runtime(void) {
 // The runtime starts at its first call, because a daemon may close all descriptors after the load.
 __attribute__((constructor)) static void defer_start(void) {
     picket_ensure_runtime = picket_start_runtime;
+    picket_create_thread = __real_pthread_create;
 }
 
 // A destructor runs after the host's atexit handlers, which may still use a database. A

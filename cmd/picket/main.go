@@ -54,6 +54,7 @@ func newRootCommand() *cobra.Command {
 		newSnapshotCommand(flags),
 		newBackupCommand(flags),
 		newBenchCommand(flags),
+		newAgentCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -34,6 +34,8 @@ type ClientOptions struct {
 	ConfigPath string
 	// ProgramPath replaces the executable of Driver with another build of ClientPackage.
 	ProgramPath string
+	// Environment has further variables.
+	Environment []string
 }
 
 // Client is an application process with one connection. Its Execute opens the
@@ -71,6 +73,7 @@ func (c *Cluster) StartClientWithOptions(options ClientOptions) *Client {
 	if options.ConfigPath != "" {
 		command.Env = append(command.Env, "PICKET_CONFIG="+options.ConfigPath)
 	}
+	command.Env = append(command.Env, options.Environment...)
 	client, err := sqlclient.Start(command)
 	require.NoError(c.t, err)
 	c.t.Cleanup(client.Kill)

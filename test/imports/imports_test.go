@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"node"},
 	{"admin/localcluster", "admin/top", "platform/metrics", "monitor", "client/volume"},
 	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/engine"},
-	{"monitor/daemon", "client/sqlitevfs"},
+	{"monitor/daemon", "client/agent", "client/sqlitevfs"},
 	{"client/sqlitevfs/linked"},
 	{"admin/bench", "backup"},
 }

@@ -16,10 +16,14 @@ var walSeedCount = flag.Int("wal-differential.seeds", 8, "the number of seeds of
 func TestWALMatchesLocalFile(t *testing.T) {
 	t.Parallel()
 	cluster, programPath := startCluster(t), compileC(t, getSourcePath("test/sqlite/testdata/wal_differential.c"))
-	for seed := range *walSeedCount {
+	host := cluster.NewHost()
+	for seed := range *walSeedCount * 3 / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			localPath, uri := filepath.Join(t.TempDir(), "local.db"), fmt.Sprintf("file:seed-%d?vfs=picket", seed)
-			t.Log(runCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), localPath, uri, fmt.Sprint(seed), "6000")))
+			if seed >= *walSeedCount {
+				uri += "&share=host"
+			}
+			t.Log(runCommand(t, host.NewCommand(programPath, harness.BuildExtension(t), localPath, uri, fmt.Sprint(seed), "6000")))
 		})
 	}
 }

@@ -33,6 +33,9 @@ func (s *connectionSet) listFilesLocked(yield func(*file) bool) {
 }
 
 func (d *Database) addConnection(f *file) error {
+	if f.claims == nil {
+		f.claims = &f.state.Claims
+	}
 	s := &d.connections
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -46,7 +49,7 @@ func (d *Database) addConnection(f *file) error {
 	}
 	s.filesByHolder[holder], f.waiter.holder = f, uint32(holder)
 	f.state.Holder, f.state.Generation, f.state.IsReader = uint32(holder), d.getGeneration(), d.isReader
-	f.state.Claims.ReadMark.Store(engineabi.NoReadMark)
+	f.claims.ReadMark.Store(engineabi.NoReadMark)
 	return nil
 }
 
@@ -56,6 +59,17 @@ func (d *Database) removeConnection(f *file) {
 	d.connections.filesByHolder[f.state.Holder] = nil
 }
 
+// replaceConnection gives the holder of f to a file that claims nothing, and returns that.
+func (d *Database) replaceConnection(f *file) *file {
+	placeholder := &file{database: d}
+	placeholder.state.Holder, placeholder.claims = f.state.Holder, &placeholder.state.Claims
+	placeholder.claims.ReadMark.Store(engineabi.NoReadMark)
+	d.connections.mutex.Lock()
+	defer d.connections.mutex.Unlock()
+	d.connections.filesByHolder[f.state.Holder] = placeholder
+	return placeholder
+}
+
 // countWALConnections may include one whose open will be refused.
 func (d *Database) countWALConnections() uint32 {
 	closeCount := d.state.WALCloseCount.Load()
@@ -63,12 +77,15 @@ func (d *Database) countWALConnections() uint32 {
 }
 
 // hasRunningTransaction ignores the level in WAL mode, where a connection keeps its shared lock between transactions.
+func (f *file) hasRunningTransaction() bool {
+	return f.hasSnapshot() || f.database.countWALConnections() == 0 && f.claims.Level.Load() != engineabi.SQLiteLockNone
+}
+
 func (d *Database) hasRunningTransaction() bool {
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
-	usesWAL := d.countWALConnections() > 0
 	for f := range d.connections.listFilesLocked {
-		if f.hasSnapshot() || !usesWAL && f.state.Claims.Level.Load() != engineabi.SQLiteLockNone {
+		if f.hasRunningTransaction() {
 			return true
 		}
 	}

@@ -51,6 +51,11 @@ type Database struct {
 	settlements     singleflight.Group
 
 	handover handoverState
+	// lineage is nil except in the agent. See reopen.go for this and the next.
+	lineage      *lineage
+	tracksSchema atomic.Bool
+	// remoteWriter is the worker's file that has uncommitted writes, or nil.
+	remoteWriter atomic.Pointer[file]
 
 	*databaseMemory
 	connections connectionSet
@@ -60,22 +65,29 @@ type Database struct {
 }
 
 func newDatabase(key databaseKey) *Database {
-	return &Database{key: key, databaseMemory: newPrivateMemory(), opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
+	return &Database{key: key, databaseMemory: createDatabaseMemory(), opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
 }
 
 func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, error)) {
 	defer func() {
 		if d.openError != nil {
 			processRegistry.removeDatabase(d)
+			d.closeMemoryFile()
 		}
 		close(d.opened)
 	}()
 	defer panics.Capture(&d.openError)
+	if d.openError = d.memoryError; d.openError != nil {
+		return
+	}
 	if d.volume, d.openError = open(); d.openError == nil {
 		d.volume.SetObserver(d.databaseMemory)
 	}
 	if d.openError == nil && !d.isReader {
 		unsettledCommits.Delete(d.key)
+		if host.IsAgent {
+			d.joinLineage()
+		}
 	}
 	d.isOpenCanceled = d.openError != nil && ctx.Err() != nil
 }
@@ -117,6 +129,7 @@ func (d *Database) releaseWithContext(ctx context.Context) error {
 	if !processRegistry.removeReference(d) {
 		return nil
 	}
+	d.closeMemoryFile()
 	return runWithContext(ctx, "the close of the database", func() error {
 		<-d.opened
 		return d.closeVolume()
@@ -136,6 +149,7 @@ func (d *Database) closeVolume() (err error) {
 		if closeError := d.volume.Close(context.Background()); errors.Is(d.GetFailure(), errClosed) && d.unsettledCommit == nil {
 			err = closeError
 		}
+		d.publishOwnershipLocked()
 	})
 	return err
 }
@@ -197,6 +211,8 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 		unsettledCommits.Store(d.key, d.unsettledCommit)
 		d.state.Status.Or(engineabi.StatusUnsettled)
 		d.state.Status.Add(engineabi.StatusGenerationUnit)
+	} else if err == nil {
+		d.publishOwnershipLocked()
 	}
 	return err
 }

@@ -54,6 +54,12 @@ type file struct {
 	// fetchedOffset is that of the page of the last Session.StartRead, until the prefetcher has seen it. Else it is 0.
 	fetchedOffset int64
 	waiter        lockWaiter
+	// claims is that of state, or for a worker's file that of sharedState.
+	claims *engineabi.Claims
+	// sharedState is nil, or the worker's memory of which state is a copy. See validation.go for this and the next two.
+	sharedState *engineabi.FileState
+	token       uint64
+	queueCopy   []byte
 	readState
 	// isCacheStale lasts until SQLite has read the change counter.
 	isCacheStale bool
@@ -87,6 +93,9 @@ func (f *file) checkLease() error {
 func (f *file) getFailure() error { return cmp.Or(f.database.GetFailure(), f.failure) }
 
 func (f *file) close() error {
+	if f.wal != nil { // The glue has reopened the file.
+		f.closeWAL()
+	}
 	f.database.removeConnection(f)
 	return f.database.Release()
 }
@@ -213,7 +222,7 @@ func (f *file) beginTransaction() error {
 	if err := f.checkLease(); err != nil {
 		return err
 	}
-	if f.state.Claims.Level.Load() != engineabi.SQLiteLockExclusive {
+	if f.claims.Level.Load() != engineabi.SQLiteLockExclusive {
 		return errUnlocked
 	}
 	f.transaction = f.database.volume.Begin()
@@ -265,6 +274,13 @@ func (f *file) commit() error {
 	f.transaction = nil
 	f.database.commitMutex.Lock()
 	defer f.database.commitMutex.Unlock()
+	if f.sharedState != nil {
+		defer f.database.state.IsCommitting.Store(0)
+		if err := f.excludeReaders(); err != nil {
+			transaction.Rollback()
+			return err
+		}
+	}
 	return f.database.commitLocked(transaction)
 }
 

@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 )
 
 // handler serves one engineabi.Operation.
@@ -26,6 +28,7 @@ var handlers = [engineabi.OperationCount]handler{
 		c.setText(describeError(GetLastError()))
 		return nil
 	}},
+	engineabi.OpSetLastError: {errorCode: engineabi.SQLiteIOErr, serve: func(_ *Session, c Call) error { return errors.New(c.getText()) }},
 	engineabi.OpCloseDatabases: {errorCode: engineabi.SQLiteIOErr, serve: func(*Session, Call) error {
 		processRegistry.closeDatabases()
 		return nil
@@ -78,10 +81,14 @@ var handlers = [engineabi.OperationCount]handler{
 		return nil
 	}),
 	engineabi.OpCheckFailure: handleFile(engineabi.SQLiteIOErr, func(f *file, _ Call) error { return f.getFailure() }),
-	engineabi.OpStartTransaction: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error {
+	engineabi.OpStartTransaction: handleFile(engineabi.SQLiteIOErrLock, func(f *file, c Call) error {
 		f.hasLocked = true
 		f.database.awaitHandover()
-		return f.startTransaction()
+		err := f.startTransaction()
+		if canReopen := c.getFlag(); err != nil && canReopen && errors.Is(f.database.checkHandover(), quorum.ErrTakenOver) {
+			return errReopenNeeded
+		}
+		return err
 	}),
 	engineabi.OpCheckHandover: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error { return f.database.checkHandover() }),
 	engineabi.OpInvalidateCache: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error {
@@ -96,7 +103,7 @@ var handlers = [engineabi.OperationCount]handler{
 	// This runs beside the connection's other calls, so it may not use the file's state.
 	engineabi.OpReportScan: {errorCode: engineabi.SQLiteIOErr, serve: func(s *Session, c Call) error {
 		blocks := unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(c.Payload))), len(c.Payload)/4)
-		c.Result = int64(s.files.getValue(c.Handle).database.reportPrefetchedReads(blocks))
+		c.Result = int64(s.files.findValue(c.Handle).database.reportPrefetchedReads(blocks))
 		return nil
 	}},
 	// Nor do these two, which leave NeedsEngine unchanged.
@@ -105,7 +112,7 @@ var handlers = [engineabi.OperationCount]handler{
 		if f == nil {
 			return errUnknownHandle
 		}
-		f.waitForLock(c.Argument, time.Duration(c.Offset)*time.Microsecond)
+		f.waitForLock(s.getContext(), c.Argument, time.Duration(c.Offset)*time.Microsecond)
 		return nil
 	}},
 	engineabi.OpPassLock: {errorCode: engineabi.SQLiteIOErrLock, serve: func(s *Session, c Call) error {

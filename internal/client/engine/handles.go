@@ -50,3 +50,16 @@ func (t *handleTable[T]) removeValue(handle uint32) {
 	defer t.mutex.Unlock()
 	(*t.values.Load())[handle] = nil
 }
+
+// listValues keeps each value in the table while yield runs.
+func (t *handleTable[T]) listValues(yield func(*T) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if values := t.values.Load(); values != nil {
+		for _, value := range *values {
+			if value != nil && !yield(value) {
+				return
+			}
+		}
+	}
+}

@@ -10,9 +10,14 @@ type Host struct {
 	AreCallsDirect func() bool
 	// CountLiteralURIs returns the number of local files that were refused because their names are Picket URIs.
 	CountLiteralURIs func() uint64
+	// IsAgent means that the connections belong to other processes.
+	IsAgent bool
 }
 
-var host = Host{os.Getenv, func() bool { return false }, func() uint64 { return 0 }}
+var host = Host{os.Getenv, func() bool { return false }, func() uint64 { return 0 }, false}
 
 // SetHost replaces the default, which suits a program without SQLite. It must precede every other use of the package.
 func SetHost(replacement Host) { host = replacement }
+
+// BecomeAgent prepares the process for NewWorker. It must precede every open.
+func BecomeAgent() { host.IsAgent, host.AreCallsDirect = true, func() bool { return false } }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sort"
@@ -46,12 +47,13 @@ type lockWaiter struct {
 
 // waitForLock replaces a sleep for delay that follows the refusal of level, or with a delay of 0 precedes a retry. It returns sooner once f can have that lock.
 // It may overlap other calls of f, even the close, because the glue only guesses for which file SQLite sleeps.
-func (f *file) waitForLock(level int32, delay time.Duration) {
-	f.state.Claims.RefusedLevel.Store(engineabi.SQLiteLockNone)
+func (f *file) waitForLock(ctx context.Context, level int32, delay time.Duration) {
+	f.claims.RefusedLevel.Store(engineabi.SQLiteLockNone)
 	d, w := f.database, &f.waiter
 	granted, deadline := d.addWaiter(w, level, delay)
 	select {
 	case <-granted:
+	case <-ctx.Done():
 	case <-time.After(time.Until(deadline)):
 	}
 	if granted != nil {

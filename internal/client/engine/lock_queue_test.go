@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -30,7 +31,7 @@ func createQueuedFiles(t *testing.T, count int) (*Database, []*queuedFile) {
 func (f *queuedFile) startWait(level int32, delay time.Duration) {
 	f.isWaiting.Store(true)
 	go func() {
-		f.waitForLock(level, delay)
+		f.waitForLock(context.Background(), level, delay)
 		f.isWaiting.Store(false)
 	}()
 	time.Sleep(time.Microsecond)
@@ -107,10 +108,10 @@ func TestEarlyGrantDoesNotShortenBusyTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, files := createQueuedFiles(t, 2)
 		startTime := time.Now()
-		files[0].waitForLock(engineabi.SQLiteLockShared, maxBusyDelay)
+		files[0].waitForLock(context.Background(), engineabi.SQLiteLockShared, maxBusyDelay)
 		require.Zero(t, time.Since(startTime))
 		files[1].setWriterLevel(engineabi.SQLiteLockReserved)
-		files[0].waitForLock(engineabi.SQLiteLockReserved, maxBusyDelay)
+		files[0].waitForLock(context.Background(), engineabi.SQLiteLockReserved, maxBusyDelay)
 		require.Equal(t, 2*maxBusyDelay, time.Since(startTime))
 		require.Zero(t, files[0].database.state.Queue.NextWriter.Load())
 	})
@@ -120,7 +121,7 @@ func TestRetryKeepsItsPositionAfterLongPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, files := createQueuedFiles(t, 3)
 		files[0].setWriterLevel(engineabi.SQLiteLockReserved)
-		files[1].waitForLock(engineabi.SQLiteLockReserved, 0)
+		files[1].waitForLock(context.Background(), engineabi.SQLiteLockReserved, 0)
 		time.Sleep(time.Minute)
 		files[2].startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
 		files[1].startWait(engineabi.SQLiteLockReserved, 0)
@@ -133,7 +134,7 @@ func TestRetryKeepsItsPositionAfterLongPause(t *testing.T) {
 func TestRetryLosesItsPositionAfterLongTransaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, files := createQueuedFiles(t, 3)
-		files[0].waitForLock(engineabi.SQLiteLockReserved, 0)
+		files[0].waitForLock(context.Background(), engineabi.SQLiteLockReserved, 0)
 		files[0].setWriterLevel(engineabi.SQLiteLockReserved)
 		time.Sleep(2 * grantTimeout)
 		files[0].releaseWriter()

@@ -1,9 +1,9 @@
 package engine
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"strings"
 
@@ -28,7 +28,7 @@ func addSpellings(err error, name string) error {
 // openError is an error of OpOpen. It is the process's last error already, and has result codes of its own.
 type openError struct{ error }
 
-func decodeOpenRequest(c Call) OpenRequest {
+func (s *Session) decodeOpenRequest(c Call) OpenRequest {
 	fields := strings.Split(string(c.Payload), "\x00")
 	request := OpenRequest{
 		Name: fields[0], Parameters: url.Values{}, Creates: c.Argument&engineabi.OpenCreates != 0,
@@ -37,30 +37,66 @@ func decodeOpenRequest(c Call) OpenRequest {
 	for fields = fields[1:]; len(fields) >= 2; fields = fields[2:] {
 		request.Parameters.Add(fields[0], fields[1])
 	}
+	if s.worker != nil {
+		if request.manager = s.worker.manager; request.Parameters.Get(takeoverParameter) == "1" {
+			s.worker.recordTakeover(request.Name)
+		}
+	}
 	return request
 }
 
 func (s *Session) openFile(c Call) error {
-	request := decodeOpenRequest(c)
-	database, err := s.acquireForFile(request, c)
+	open := s.openNewFile
+	if c.Argument&engineabi.OpenAgain != 0 {
+		open = s.reopenFile
+	}
+	f, err := open(c)
 	if err != nil {
 		return openError{err}
 	}
-	f := &file{database: database}
-	if err := database.addConnection(f); err != nil {
-		return openError{request.recordError(errors.Join(err, database.Release()))}
+	if f.sharedState != nil {
+		f.exportState()
 	}
 	c.Result = int64(s.files.addValue(f))
 	return nil
 }
 
+func (s *Session) openNewFile(c Call) (*file, error) {
+	request := s.decodeOpenRequest(c)
+	database, err := s.acquireForFile(request, c)
+	if err != nil {
+		return nil, err
+	}
+	return createFile(database, request, c.State)
+}
+
+// createFile takes over the reference to database. sharedState is nil except for a worker.
+func createFile(database *Database, request OpenRequest, sharedState *engineabi.FileState) (f *file, err error) {
+	f = &file{database: database, sharedState: sharedState}
+	if sharedState != nil {
+		sharedState.Claims = engineabi.Claims{}
+		f.claims, f.token = &sharedState.Claims, rand.Uint64()
+		f.claims.Token.Store(f.token)
+	}
+	if request.allowsReacquisition() {
+		err = database.trackSchema()
+	}
+	if err == nil {
+		err = database.addConnection(f)
+	}
+	if err != nil {
+		return nil, request.recordError(errors.Join(err, database.Release()))
+	}
+	return f, nil
+}
+
 // acquireForFile is Acquire for an xOpen.
 func (s *Session) acquireForFile(request OpenRequest, c Call) (*Database, error) {
 	if request.Parameters.Has("vfs") || !request.Creates || request.isReader() || c.Argument&engineabi.OpenAsMain != 0 {
-		return Acquire(context.Background(), request)
+		return Acquire(s.getContext(), request)
 	}
 	if c.Argument&engineabi.OpenAsAttached == 0 {
-		return acquireNonEmpty(request)
+		return s.acquireNonEmpty(request)
 	}
 	err := request.recordError(addSpellings(errInheritedVFS, request.Name))
 	if c.Argument&engineabi.OpenHasMain != 0 {
@@ -70,9 +106,9 @@ func (s *Session) acquireForFile(request OpenRequest, c Call) (*Database, error)
 }
 
 // acquireNonEmpty returns errRoleUnknown for a missing or empty database, either of which VACUUM INTO would fill.
-func acquireNonEmpty(request OpenRequest) (*Database, error) {
+func (s *Session) acquireNonEmpty(request OpenRequest) (*Database, error) {
 	request.Creates = false
-	database, err := processRegistry.acquireDatabase(context.Background(), request)
+	database, err := processRegistry.acquireDatabase(s.getContext(), request)
 	switch {
 	case errors.Is(err, quorum.ErrNotFound):
 		return nil, errRoleUnknown

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/paths"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -23,12 +24,14 @@ const (
 	configParameter       = "config"
 	lockTimeoutParameter  = "lock_timeout"
 	ownerAddressParameter = "owner_address"
+	reacquireParameter    = "reacquire"
+	shareParameter        = "share"
 	snapshotParameter     = "snapshot"
 	takeoverParameter     = "takeover"
 )
 
 var (
-	picketParameters = []string{configParameter, lockTimeoutParameter, ownerAddressParameter, snapshotParameter, takeoverParameter}
+	picketParameters = []string{configParameter, lockTimeoutParameter, ownerAddressParameter, reacquireParameter, shareParameter, snapshotParameter, takeoverParameter}
 	// foreignParameters reach the VFS although they are meant for another layer.
 	// So do those of the Go drivers, which start with an underscore.
 	foreignParameters = []string{
@@ -48,6 +51,12 @@ type OpenRequest struct {
 	IsReadOnly bool
 	// isInDestructor marks an open that may follow the exit's release of the leases, because the exit waits for its caller.
 	isInDestructor bool
+	// manager, unless it is nil, replaces the config parameter.
+	manager *volume.Manager
+}
+
+func (request OpenRequest) allowsReacquisition() bool {
+	return request.Parameters.Get(reacquireParameter) == "1"
 }
 
 func (request OpenRequest) isReader() bool {
@@ -114,7 +123,12 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error {
 	takeover, address := request.Parameters.Get(takeoverParameter), request.Parameters.Get(ownerAddressParameter)
 	options.RequestsHandover, options.OwnerAddress = takeover == "1", address
+	reacquire, share := request.Parameters.Get(reacquireParameter), request.Parameters.Get(shareParameter)
 	switch {
+	case request.Parameters.Has(reacquireParameter) && reacquire != "0" && reacquire != "1":
+		return fmt.Errorf("reacquire is %q, expected 0 or 1", reacquire)
+	case request.Parameters.Has(shareParameter) && share != config.ShareHost && share != config.ShareProcess:
+		return fmt.Errorf("share is %q, expected host or process", share)
 	case request.Parameters.Has(takeoverParameter) && takeover != "0" && takeover != "1":
 		return fmt.Errorf("takeover is %q, expected 0 or 1", takeover)
 	case options.RequestsHandover && request.Parameters.Get("mode") == "ro":

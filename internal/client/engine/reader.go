@@ -73,12 +73,20 @@ func (f *file) advanceVolume() error {
 	return err
 }
 
-func (f *file) updateSchema() (err error) {
-	schema := btree.ReadSchema(func(page []byte, offset int64) bool {
-		_, err = f.database.volume.ReadAt(page, offset)
+func (d *Database) readSchema() (schema btree.Schema, err error) {
+	schema = btree.ReadSchema(func(page []byte, offset int64) bool {
+		_, err = d.volume.ReadAt(page, offset)
 		return err == nil
 	})
 	if err != nil && !isShortRead(err) && !schema.HasUnknownOptions {
+		return schema, err
+	}
+	return schema, nil
+}
+
+func (f *file) updateSchema() error {
+	schema, err := f.database.readSchema()
+	if err != nil {
 		return err
 	}
 	if f.encoding = cmp.Or(f.encoding, schema.Encoding); schema.Encoding != 0 && schema.Encoding != f.encoding {
@@ -88,6 +96,7 @@ func (f *file) updateSchema() (err error) {
 		f.shownCookie = max(schema.Cookie, f.shownCookie+1)
 	}
 	f.schema = schema
+	f.database.state.Ownership = engineabi.Ownership{OriginHash: f.database.volume.ComputeOriginHash(), SchemaCookie: f.shownCookie, Encoding: f.encoding}
 	return nil
 }
 
@@ -107,7 +116,7 @@ func (f *file) endRead() {
 
 // endUnlockedRead ends the read of an xFileSize that the host has called through SQLITE_FCNTL_FILE_POINTER, outside a transaction.
 func (f *file) endUnlockedRead() {
-	if f.hasLocked && f.state.Claims.Level.Load() == engineabi.SQLiteLockNone {
+	if f.hasLocked && f.claims.Level.Load() == engineabi.SQLiteLockNone {
 		f.endRead()
 	}
 }
@@ -122,7 +131,7 @@ func (f *file) ensureReading() error {
 
 // interceptRead precedes each read of a read-only connection, and reports whether it has filled data.
 func (f *file) interceptRead(data []byte, offset int64) (isFilled bool, err error) {
-	isUnlocked := f.state.Claims.Level.Load() == engineabi.SQLiteLockNone
+	isUnlocked := f.claims.Level.Load() == engineabi.SQLiteLockNone
 	switch {
 	case isUnlocked && (f.hasLocked || !f.isReading && offset == 0 && len(data) == openHeaderSize):
 		return true, f.readOutsideTransaction(data, offset)

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
-	"github.com/pumice-fleetworks/picket/internal/client/volume"
 )
 
 // unsettledCommits maps a databaseKey to the process's *unknownCommit, until a settlement or an open has fixed its outcome.
@@ -23,8 +22,7 @@ func (d *Database) settleOwnCommit() error {
 		return nil
 	}
 	// A writer that reconnects meanwhile joins this open, and keeps its lease.
-	request := OpenRequest{Name: d.key.name, Parameters: url.Values{
-		configParameter:       {processRegistry.findConfigPath(d.key.manager)},
+	request := OpenRequest{Name: d.key.name, manager: d.key.manager, Parameters: url.Values{
 		ownerAddressParameter: {commit.(*unknownCommit).ownerAddress},
 	}}
 	switch owner, err := processRegistry.acquireDatabase(context.Background(), request); {
@@ -37,16 +35,4 @@ func (d *Database) settleOwnCommit() error {
 	}
 	unsettledCommits.CompareAndDelete(d.key, commit)
 	return nil
-}
-
-// findConfigPath returns one of the paths for which getManager returns manager.
-func (r *registry) findConfigPath(manager *volume.Manager) string {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for path, candidate := range r.managersByPath {
-		if candidate == manager {
-			return path
-		}
-	}
-	return ""
 }

@@ -40,6 +40,8 @@ type registry struct {
 	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
 	// The value is nil, or a Database that has released its lease for a handover and may regain it.
 	lostDatabases sync.Map
+	// takeoverCounts has the number of workers that keep each such record alive in the agent.
+	takeoverCounts map[databaseKey]int
 
 	isExiting    atomic.Bool
 	failureCount atomic.Uint64
@@ -52,6 +54,7 @@ var processRegistry = registry{
 	managersByFingerprint: map[string]*volume.Manager{},
 	configs:               map[*volume.Manager]*config.Client{},
 	databases:             map[databaseKey]*Database{},
+	takeoverCounts:        map[databaseKey]int{},
 }
 
 // Acquire returns the process's Database for request, taking the lease if
@@ -87,8 +90,8 @@ func FindOwner(ctx context.Context, request OpenRequest) (*quorum.LockedError, e
 
 func (r *registry) resolveRequest(request OpenRequest) (*volume.Manager, quorum.OpenOptions, error) {
 	options, err := request.parseOptions()
-	if err != nil {
-		return nil, options, err
+	if err != nil || request.manager != nil {
+		return request.manager, options, err
 	}
 	configPath, err := request.findConfigPath()
 	if err != nil {
@@ -100,6 +103,9 @@ func (r *registry) resolveRequest(request OpenRequest) (*volume.Manager, quorum.
 
 func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*Database, error) {
 	manager, options, err := r.resolveRequest(request)
+	if err == nil && request.manager == nil && request.Parameters.Get(shareParameter) == config.ShareHost {
+		err = errors.New("share=host needs a configuration that is a readable regular file")
+	}
 	if err != nil {
 		return nil, requestError{err}
 	}
@@ -160,6 +166,10 @@ func (r *registry) getManager(configPath string) (*volume.Manager, error) {
 	if manager := r.managersByPath[configPath]; manager != nil {
 		return manager, nil
 	}
+	return r.loadManagerLocked(configPath)
+}
+
+func (r *registry) loadManagerLocked(configPath string) (*volume.Manager, error) {
 	clientConfig, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, err
@@ -200,7 +210,7 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 		return nil, err
 	}
 	r.memoryBudget.Add(budget)
-	return volume.NewManager(client, volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, Logger: logger, TemporaryDirectory: host.GetVariable("TMPDIR")}), nil
+	return volume.NewManager(client, volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, SharesCache: host.IsAgent, Logger: logger, TemporaryDirectory: host.GetVariable("TMPDIR")}), nil
 }
 
 // addReference also clears options.RequestsHandover for a database that the process has lost.

@@ -22,7 +22,9 @@ func (e requestError) Unwrap() error { return e.error }
 func GetOpenResultCode(err error) int {
 	_, isRequestError := errors.AsType[requestError](err)
 	switch {
-	case errors.Is(err, quorum.ErrLocked):
+	case errors.Is(err, errReopenRefused):
+		return engineabi.SQLiteError
+	case errors.Is(err, quorum.ErrLocked), errors.Is(err, errBusy):
 		return engineabi.SQLiteBusy
 	case errors.Is(err, transport.ErrUntrusted): // A configuration error, which a retry does not cure.
 		return engineabi.SQLiteCantOpen

@@ -9,8 +9,10 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
@@ -24,6 +26,15 @@ type Session struct {
 	files handleTable[file]
 	// spillFiles holds the parts of journals and temporary files that the glue does not keep in memory.
 	spillFiles handleTable[spillfile.File]
+	// worker is nil if that process is this one.
+	worker *Worker
+}
+
+func (s *Session) getContext() context.Context {
+	if s.worker != nil {
+		return s.worker.ctx
+	}
+	return context.Background()
 }
 
 // Call is a message with the memory that it refers to. Nothing else may change that memory during ServeCall.
@@ -32,6 +43,8 @@ type Call struct {
 	Payload []byte
 	// Queue is the file's write queue, or a copy: the engine only reads it. It has at least FileState.QueueSize bytes.
 	Queue []byte
+	// State is the memory for the FileState of a worker's OpOpen.
+	State *engineabi.FileState
 }
 
 func (c Call) getFlag() bool { return c.Argument != 0 }
@@ -50,6 +63,22 @@ type Reply struct {
 	Code int
 	// Cause is nil, or the error to log with Code.
 	Cause error
+}
+
+// EncodeLog stores Cause in buffer, in parts that end in a NUL.
+// It splits a long text at spaces, because the sqlite3_log of SQLite 3.40 truncates it to 209 bytes.
+func (r Reply) EncodeLog(buffer []byte) (size int) {
+	const maxPartSize = 200
+	text, log := r.Cause.Error(), buffer[:0]
+	for text != "" && len(log)+maxPartSize < len(buffer) {
+		size := min(len(text), maxPartSize)
+		if space := strings.LastIndexByte(text[:size], ' '); size < len(text) && space > 0 {
+			size = space + 1
+		}
+		log = append(append(log, text[:size]...), 0)
+		text = text[size:]
+	}
+	return len(log)
 }
 
 // SharedMemory is what a transport makes accessible to the glue, from OpOpen to OpClose.
@@ -95,7 +124,7 @@ func convertError(f *file, defaultCode int, err error) Reply {
 		return Reply{}
 	}
 	switch failedOpen, isOpenError := errors.AsType[openError](err); {
-	case isOpenError && errors.Is(failedOpen.error, errRoleUnknown), errors.Is(err, errUnknownHandle):
+	case isOpenError && errors.Is(failedOpen.error, errRoleUnknown), errors.Is(err, errUnknownHandle), errors.Is(err, errReopenNeeded):
 		return Reply{Code: engineabi.SQLiteNotFound}
 	case isOpenError:
 		return Reply{GetOpenResultCode(failedOpen.error), failedOpen.error}
@@ -108,6 +137,11 @@ func convertError(f *file, defaultCode int, err error) Reply {
 	case f == nil:
 		return Reply{getResultCode(err, defaultCode), setLastError(err)}
 	default:
+		if f.sharedState != nil && (errors.Is(err, errCallOrder) || errors.Is(err, errAbandonedCommit)) {
+			// The fault is in one worker, so the chain omits ErrFailed.
+			f.failure = errors.New(err.Error())
+			err = f.discardOnError(f.failure)
+		}
 		f.lastError = f.database.recordError(err)
 		f.recordOutage(err)
 		return Reply{getResultCode(err, defaultCode), f.lastError}

@@ -15,7 +15,7 @@ import (
 //  3. A commit becomes the head only when it is durable.
 //  4. A version is dropped only if neither a claimed snapshot nor the head needs it.
 
-func (f *file) hasSnapshot() bool { return f.state.Claims.CommitNumber.Load() != 0 }
+func (f *file) hasSnapshot() bool { return f.claims.CommitNumber.Load() != 0 }
 
 // getHeadLocked requires the mutex of d.connections, as do the other such methods in this file.
 func (d *Database) getHeadLocked() engineabi.Snapshot {
@@ -48,7 +48,7 @@ func (d *Database) publishEmptyWALLocked() engineabi.Snapshot {
 func (d *Database) dropUnusedVersionsLocked() {
 	numbers := append(make([]uint64, 0, 16), d.state.CommitNumber.Load())
 	for f := range d.connections.listFilesLocked {
-		if number := f.state.Claims.CommitNumber.Load(); number != 0 {
+		if number := f.claims.CommitNumber.Load(); number != 0 {
 			numbers = append(numbers, number)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 type walHandle struct {
 	database *Database
 	state    *engineabi.FileState
+	claims   *engineabi.Claims
 
 	pageSize int64
 	// framePages has the zero-based page index of each frame that follows those of state.Snapshot.
@@ -57,7 +58,7 @@ func (f *file) openWAL() error {
 		d.publishEmptyWALLocked()
 	}
 	f.state.Snapshot = engineabi.Snapshot{}
-	f.wal, f.isCacheStale = &walHandle{database: d, state: &f.state, frames: pagestore.NewBuffer(findSpillDirectory)}, false
+	f.wal, f.isCacheStale = &walHandle{database: d, state: &f.state, claims: f.claims, frames: pagestore.NewBuffer(findSpillDirectory)}, false
 	return nil
 }
 

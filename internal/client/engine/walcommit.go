@@ -29,7 +29,7 @@ func (h *walHandle) checkWriter() error {
 // advanceSnapshotLocked moves the writer's transaction to the head that it has published.
 func (h *walHandle) advanceSnapshotLocked(head engineabi.Snapshot) {
 	h.state.Snapshot = head
-	h.state.Claims.CommitNumber.Store(head.CommitNumber)
+	h.claims.CommitNumber.Store(head.CommitNumber)
 }
 
 // commit makes the frames durable, with a database of size bytes, and then visible to the other connections.

@@ -10,7 +10,7 @@ import "github.com/pumice-fleetworks/picket/internal/client/engineabi"
 func (f *file) findReadMarksLocked() (lowestMark int32, hasMainFileReader bool) {
 	lowestMark = engineabi.NoReadMark
 	for other := range f.database.connections.listFilesLocked {
-		switch mark := other.state.Claims.ReadMark.Load(); {
+		switch mark := other.claims.ReadMark.Load(); {
 		case other == f:
 		case mark == engineabi.MainFileMark:
 			hasMainFileReader = true

@@ -47,6 +47,8 @@ const (
 	// with OpenHasMain the handle is that of the connection's main database. It answers SQLiteNotFound if it needs the role.
 	OpOpen Operation = iota
 	OpCopyLastError
+	// OpSetLastError gives the engine of a Go host the text of an error that concerns the agent.
+	OpSetLastError
 	OpCloseDatabases
 	OpRefuseLocalCommit
 	OpRefusePagerLayout
@@ -80,6 +82,7 @@ const (
 	OpFailConnection
 	OpCheckFailure
 	// OpStartTransaction precedes the first lock, and OpCheckHandover follows it.
+	// With the Argument that the glue can reopen the file, it answers SQLiteNotFound after a takeover.
 	OpStartTransaction
 	OpCheckHandover
 	OpInvalidateCache
@@ -129,6 +132,13 @@ const (
 	OpenHasMain
 	// OpenInDestructor means that the caller runs exit, which has passed the library's destructors.
 	OpenInDestructor
+	// OpenAgain opens a replacement for a file between two transactions. The old Ownership precedes the name, and without an agent
+	// the handle is the old one. The answer SQLiteError means that no later attempt can succeed.
+	OpenAgain
+	// OpenAfterFailure, with OpenAgain, means that another owner has taken the database.
+	OpenAfterFailure
+	// OpenWithWAL, with OpenAgain, also takes the shared lock and opens the WAL. Offset is the page size.
+	OpenWithWAL
 )
 
 // CommitMode is what the first phase of a commit does. sqlitevfs/commit.c chooses it.

@@ -100,7 +100,7 @@ func listDeclarations(t *testing.T) (declarations []types.Object) {
 	t.Helper()
 	fileSet := token.NewFileSet()
 	var files []*ast.File
-	for _, path := range []string{"sqlite.go", "call.go", "locks.go", "state.go"} {
+	for _, path := range []string{"sqlite.go", "call.go", "locks.go", "state.go", "agent.go"} {
 		file, err := parser.ParseFile(fileSet, path, nil, 0)
 		require.NoError(t, err)
 		files = append(files, file)

@@ -39,7 +39,20 @@ type DatabaseState struct {
 	// It rises before that change. So a cached block belongs to a snapshot unless this is higher after the copy.
 	ClassCommitNumbers [BlockClassCount]atomic.Uint64
 
-	Queue LockQueue
+	// IsCommitting is not 0 during a worker's commit in a rollback mode. It refuses a shared lock even if the LockTable is damaged.
+	IsCommitting atomic.Uint32
+	Ownership    Ownership
+	Queue        LockQueue
+}
+
+// Ownership lets a later owner decide whether a connection may continue. It outlasts the agent, and the glue only copies it.
+type Ownership struct {
+	LineageID uint64
+	// LSN and Checksum are those of a recent committed record.
+	LSN, Checksum, Epoch uint64
+	// The other fields are set only for a reader, and once a connection has reacquire=1.
+	OriginHash, SchemaHash uint64
+	SchemaCookie, Encoding uint32
 }
 
 // VolumeState is what the glue needs to read a database from the block cache.
@@ -79,6 +92,10 @@ type Claims struct {
 	Level atomic.Int32
 	// RefusedLevel is that of a refused lock, until OpWaitForLock or the next transaction.
 	RefusedLevel atomic.Int32
+	// HeldLevel, modulo HolderUnit, is at least the connection's level in the LockTable. The rest of it rises before each attempt to take a lock.
+	HeldLevel atomic.Uint32
+	// Token is a random number for a worker's connection. Any other value shows that the worker has overwritten this memory.
+	Token atomic.Uint64
 }
 
 // FileState belongs to one connection. Apart from Claims, the engine accesses it only during that connection's calls.

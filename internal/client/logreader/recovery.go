@@ -24,6 +24,8 @@ type Recovery struct {
 	NeedsCheckpoint bool
 	// OmittedEpoch is the OriginEpoch of an empty record after Records that FollowLog has not confirmed, or 0. That record may be committed.
 	OmittedEpoch uint64
+	// AbsentLSN is the highest wire.LockState.AbsentLSN of an owner's grants.
+	AbsentLSN uint64
 }
 
 // GetOrigin returns the wire.Checkpoint.Origin after the last record.

@@ -18,7 +18,8 @@ import (
 type SessionStatus struct {
 	Owner wire.Owner
 	Epoch uint64
-	LSN   uint64
+	// LSN and Checksum are those of the last committed record.
+	LSN, Checksum uint64
 	// LogGroup is the group that will store the next record.
 	LogGroup placement.GroupIndex
 	// HedgeCount counts the records and chunks sent to a standby because a replica was late.
@@ -64,8 +65,9 @@ func (s *Session) GetLayout() placement.Layout { return s.lease.Layout }
 // GetStatus returns the session's current state.
 func (s *Session) GetStatus() SessionStatus {
 	log := s.writer.GetStatus()
+	committed, _ := s.writer.GetPositions()
 	return SessionStatus{
-		Owner: s.lease.Owner, Epoch: s.lease.GetEpoch(), LSN: log.LSN, LogGroup: log.LogGroup,
+		Owner: s.lease.Owner, Epoch: s.lease.GetEpoch(), LSN: log.LSN, Checksum: committed.Checksum, LogGroup: log.LogGroup,
 		HedgeCount: log.HedgeCount, TwoCopyCommitCount: log.TwoCopyCommitCount,
 	}
 }

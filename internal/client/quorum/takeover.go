@@ -57,6 +57,9 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progre
 		}
 		return nil, ErrNotFound
 	}
+	for _, state := range lease.ListStates(grant.Responses) {
+		recovery.AbsentLSN = max(recovery.AbsentLSN, state.AbsentLSN)
+	}
 	s.lease.FinishAcquisition()
 	return recovery, nil
 }

@@ -3,7 +3,7 @@
 #include <string.h>
 #include <sys/param.h>
 
-#include "glue.h"
+#include "agent.h"
 
 enum { MIN_REPORTED_READ_COUNT = 8 };
 enum { MAX_ATTEMPT_COUNT = 1000 }; // This outlasts one change of a partition.
@@ -61,7 +61,11 @@ struct picket_scan_report {
 
 void picket_finish_scan_report(picket_file *file) {
     if (file->scan_report != NULL) {
-        picket_finish_request(&file->scan_report->request);
+        if (file->channel != NULL) {
+            picket_finish_agent_request(file->channel, &file->scan_report->request);
+        } else {
+            picket_finish_request(&file->scan_report->request);
+        }
         file->state->history.deferred_count = file->scan_report->request.message.result;
         free(file->scan_report);
         file->scan_report = NULL;
@@ -87,7 +91,11 @@ static void record_prefetched_read(picket_file *file, uint64_t block) {
                              .payload_size = history->prefetched_count * sizeof *report->blocks};
         report->request.payload = report->blocks;
         file->scan_report = report;
-        picket_start_request(&report->request);
+        if (file->channel != NULL) {
+            picket_start_agent_request(file->channel, &report->request);
+        } else {
+            picket_start_request(&report->request);
+        }
     }
     history->prefetched_count = 0;
 }

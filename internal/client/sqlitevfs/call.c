@@ -1,11 +1,19 @@
 // Turns a call of the glue into a request for a transport, and reports that request's errors.
+#include <stdlib.h>
 #include <string.h>
 
+#include "agent.h"
 #include "failure.h"
-#include "glue.h"
 #include "register.h"
 
 _Atomic unsigned long picket_failure_count;
+
+// The process's most recent error, if that concerns the agent. A thread owns what it swaps out.
+static char *agent_error;
+
+static char *swap_agent_error(char *text) {
+    return __atomic_exchange_n(&agent_error, text, __ATOMIC_SEQ_CST);
+}
 
 static bool is_needed_for_read(const picket_call *call) {
     switch (call->operation) {
@@ -25,16 +33,28 @@ static bool is_needed_for_read(const picket_call *call) {
 
 static void report_error(picket_vfs *vfs, int code, const char *parts, int size) {
     picket_set_thread_error(parts, size);
+    free(swap_agent_error(NULL));
     for (const char *text = parts; vfs != NULL && text < parts + size; text += strlen(text) + 1) {
         picket_log(vfs, code, text);
     }
 }
 
+// Each part ends in a NUL, which size includes.
+void picket_report_agent_error(picket_vfs *vfs, int code, const char *parts, int size) {
+    report_error(vfs, code, parts, size);
+    const char *text = picket_get_thread_error();
+    if (text != NULL && picket_are_calls_direct()) {
+        (void)CALL_ENGINE(NULL, OP_SET_LAST_ERROR, .payload = text, .size = strlen(text));
+    } else if (text != NULL) {
+        free(swap_agent_error(strdup(text)));
+    }
+}
+
 int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
-    if (picket_is_forked(vfs)) {
+    if (picket_is_forked(vfs) || (call->channel == NULL && picket_lacks_runtime(vfs))) {
         return ABI_IOERR;
     }
-    const char *failure = picket_prepare_handoff();
+    const char *failure = call->channel != NULL ? NULL : picket_prepare_handoff();
     if (failure != NULL) {
         report_error(vfs, ABI_IOERR, failure, strlen(failure) + 1);
         return ABI_IOERR;
@@ -46,7 +66,12 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
     request.queue = call->queue;
     request.queue_capacity = call->queue_capacity;
     request.log_size = 0;
-    picket_run_request(&request, call->has_successor);
+    if (call->channel != NULL) {
+        picket_start_agent_request(call->channel, &request);
+        picket_finish_agent_request(call->channel, &request);
+    } else {
+        picket_run_request(&request, call->has_successor);
+    }
     if (request.code == ABI_OK && call->result != NULL) {
         *call->result = request.message.result;
     }
@@ -58,7 +83,8 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
         picket_failure_count++;
     }
     if (vfs != NULL && request.log_size > 0) {
-        report_error(vfs, request.code, request.log, request.log_size);
+        (call->channel != NULL ? picket_report_agent_error
+                               : report_error)(vfs, request.code, request.log, request.log_size);
     }
     return request.code;
 }
@@ -66,9 +92,21 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
 void picket_close_databases(void) { CALL_ENGINE(NULL, OP_CLOSE_DATABASES); }
 
 char *picket_copy_last_error(void) {
-    const char *own = picket_get_thread_error();
-    if (own != NULL && !picket_is_inherited(NULL)) {
+    // A goroutine has no thread of its own.
+    const char *own = picket_are_calls_direct() ? NULL : picket_get_thread_error();
+    if (own != NULL) {
         return strdup(own);
+    }
+    char *shared = swap_agent_error(NULL);
+    if (shared != NULL) {
+        char *copy = strdup(shared);
+        if (!COMPARE_AND_SWAP(agent_error, &(char *){NULL}, shared)) {
+            free(shared);
+        }
+        return copy;
+    }
+    if (picket_has_unstarted_runtime()) {
+        return strdup("");
     }
     char text[TEXT_CAPACITY];
     int code = CALL_ENGINE(NULL, OP_COPY_LAST_ERROR, .payload = text, .size = sizeof text);

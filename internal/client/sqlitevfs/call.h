@@ -14,6 +14,8 @@ typedef struct {
     const picket_cache_index *cache;
 } picket_shared_memory;
 
+typedef struct picket_channel picket_channel; // See agent.h.
+
 // The arguments of a call. The first six go into its picket_message.
 typedef struct {
     int operation, argument;
@@ -27,6 +29,7 @@ typedef struct {
     abi_int64 *result;            // Unless it is NULL, it is set after a success.
     picket_shared_memory *memory; // Likewise, for OP_OPEN.
     bool has_successor;           // Another call is about to follow.
+    picket_channel *channel;      // NULL for the engine in this process.
 } picket_call;
 
 enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };

@@ -22,13 +22,10 @@ static int close_database(abi_file *base) {
     file->is_exclusive = file->is_mode_suspended = file->needs_schema_reset = false;
     picket_unlock_database(base, ABI_LOCK_NONE);
     picket_end_serialization(file);
-    picket_finish_scan_report(file);
     for (picket_key_kind kind = 0; kind < KEY_KIND_COUNT; kind++) {
         picket_set_file_key(file, kind, 0);
     }
-    int code = CALL_FILE(file, OP_CLOSE);
-    free(file->queue);
-    return code;
+    return picket_detach_file(file);
 }
 
 // Is for the calls by which SQLite starts a transaction in a rollback mode. The host can make them
@@ -53,7 +50,7 @@ int picket_read_database(abi_file *base, void *data, int size, abi_int64 offset)
     if (offset == CHANGE_COUNTER_OFFSET && (code = suspend_without_lock(file)) != ABI_OK) {
         return code;
     }
-    bool needs_engine = offset <= CHANGE_COUNTER_OFFSET && file->state->is_reader;
+    bool needs_engine = offset <= CHANGE_COUNTER_OFFSET && file->is_reader;
     return needs_engine ? CALL_FILE(file, OP_READ, .payload = data, .size = size, .offset = offset)
                         : picket_read_through_cache(file, data, size, offset);
 }
@@ -104,7 +101,7 @@ static int get_database_size(abi_file *base, abi_int64 *size) {
     // The size after a stored commit must not fail, and a checkpoint never waits for the cluster.
     if (!file->is_stored && !picket_is_checkpointing(file) &&
         (file->state->has_transaction || !picket_may_bypass_engine(file) ||
-         (file->state->is_reader && !picket_has_lease(file)))) {
+         (file->is_reader && !picket_has_lease(file)))) {
         return CALL_FILE(file, OP_GET_SIZE, .result = size);
     }
     *size = file->state->claims.commit_number != 0 ? file->state->snapshot.size
@@ -193,18 +190,17 @@ static const abi_io_methods methods = {
 
 // Follows a successful OP_OPEN. name is the argument of xOpen.
 void picket_initialize_database(picket_file *file, picket_vfs *vfs, const char *name,
-                                uint32_t handle, const picket_shared_memory *memory) {
+                                const picket_attachment *attachment) {
     *file = (picket_file){.base.pMethods = &methods,
                           .vfs = vfs,
-                          .handle = handle,
-                          .state = memory->file,
-                          .shared = memory->database,
-                          .locks = memory->locks,
-                          .cache = memory->cache,
+                          .name = name,
+                          .is_reader = attachment->memory.file->is_reader,
                           .is_powersafe = true};
+    picket_attach_file(file, attachment);
+    const char *reacquire = vfs->sqlite.uri_parameter(name, "reacquire");
+    file->allows_reacquisition = reacquire != NULL && strcmp(reacquire, "1") == 0;
     file->may_omit_locks =
-        file->state->is_reader && (vfs->sqlite.uri_parameter(name, "immutable") != NULL ||
-                                   vfs->sqlite.uri_parameter(name, "nolock") != NULL);
-    file->wal_close_count = LOAD(file->shared->wal_close_count);
+        file->is_reader && (vfs->sqlite.uri_parameter(name, "immutable") != NULL ||
+                            vfs->sqlite.uri_parameter(name, "nolock") != NULL);
     picket_set_file_key(file, KEY_JOURNAL_NAME, (uintptr_t)vfs->sqlite.filename_journal(name));
 }

@@ -24,55 +24,59 @@ enum {
     RESTART_SLOTS = 8,
     OP_OPEN = 0,
     OP_COPY_LAST_ERROR = 1,
-    OP_CLOSE_DATABASES = 2,
-    OP_REFUSE_LOCAL_COMMIT = 3,
-    OP_REFUSE_PAGER_LAYOUT = 4,
-    OP_OPEN_SPILL = 5,
-    OP_CLOSE_SPILL = 6,
-    OP_READ_SPILL = 7,
-    OP_WRITE_SPILL = 8,
-    OP_TRUNCATE_SPILL = 9,
-    OP_CLOSE = 10,
-    OP_READ = 11,
-    OP_WRITE = 12,
-    OP_TRUNCATE = 13,
-    OP_GET_SIZE = 14,
-    OP_COMMIT = 15,
-    OP_CONFIRM_COMMIT = 16,
-    OP_CONFIRM_WAL_COMMIT = 17,
-    OP_CHECK_SYNCED = 18,
-    OP_REVOKE_COMMIT = 19,
-    OP_REFUSE_COMMIT = 20,
-    OP_REFUSE_ROLLBACK = 21,
-    OP_DISCARD_WRITES = 22,
-    OP_FAIL_CONNECTION = 23,
-    OP_CHECK_FAILURE = 24,
-    OP_START_TRANSACTION = 25,
-    OP_CHECK_HANDOVER = 26,
-    OP_INVALIDATE_CACHE = 27,
-    OP_END_TRANSACTION = 28,
-    OP_REPORT_READS = 29,
-    OP_REPORT_SCAN = 30,
-    OP_WAIT_FOR_LOCK = 31,
-    OP_PASS_LOCK = 32,
-    OP_RUN_PRAGMA = 33,
-    OP_REPORT_JOURNAL_OFF = 34,
-    OP_OPEN_WAL = 35,
-    OP_CLOSE_WAL = 36,
-    OP_READ_WAL = 37,
-    OP_COUNT_FRAMES = 38,
-    OP_WRITE_WAL = 39,
-    OP_REFUSE_WAL_WRITE = 40,
-    OP_REFUSE_SAVED_SNAPSHOT = 41,
-    OP_LOCK_INDEX = 42,
-    OP_UNLOCK_INDEX = 43,
-    OPERATION_COUNT = 44,
+    OP_SET_LAST_ERROR = 2,
+    OP_CLOSE_DATABASES = 3,
+    OP_REFUSE_LOCAL_COMMIT = 4,
+    OP_REFUSE_PAGER_LAYOUT = 5,
+    OP_OPEN_SPILL = 6,
+    OP_CLOSE_SPILL = 7,
+    OP_READ_SPILL = 8,
+    OP_WRITE_SPILL = 9,
+    OP_TRUNCATE_SPILL = 10,
+    OP_CLOSE = 11,
+    OP_READ = 12,
+    OP_WRITE = 13,
+    OP_TRUNCATE = 14,
+    OP_GET_SIZE = 15,
+    OP_COMMIT = 16,
+    OP_CONFIRM_COMMIT = 17,
+    OP_CONFIRM_WAL_COMMIT = 18,
+    OP_CHECK_SYNCED = 19,
+    OP_REVOKE_COMMIT = 20,
+    OP_REFUSE_COMMIT = 21,
+    OP_REFUSE_ROLLBACK = 22,
+    OP_DISCARD_WRITES = 23,
+    OP_FAIL_CONNECTION = 24,
+    OP_CHECK_FAILURE = 25,
+    OP_START_TRANSACTION = 26,
+    OP_CHECK_HANDOVER = 27,
+    OP_INVALIDATE_CACHE = 28,
+    OP_END_TRANSACTION = 29,
+    OP_REPORT_READS = 30,
+    OP_REPORT_SCAN = 31,
+    OP_WAIT_FOR_LOCK = 32,
+    OP_PASS_LOCK = 33,
+    OP_RUN_PRAGMA = 34,
+    OP_REPORT_JOURNAL_OFF = 35,
+    OP_OPEN_WAL = 36,
+    OP_CLOSE_WAL = 37,
+    OP_READ_WAL = 38,
+    OP_COUNT_FRAMES = 39,
+    OP_WRITE_WAL = 40,
+    OP_REFUSE_WAL_WRITE = 41,
+    OP_REFUSE_SAVED_SNAPSHOT = 42,
+    OP_LOCK_INDEX = 43,
+    OP_UNLOCK_INDEX = 44,
+    OPERATION_COUNT = 45,
     OPEN_CREATES = 1,
     OPEN_READ_ONLY = 2,
     OPEN_AS_MAIN = 4,
     OPEN_AS_ATTACHED = 8,
     OPEN_HAS_MAIN = 16,
     OPEN_IN_DESTRUCTOR = 32,
+    OPEN_AGAIN = 64,
+    OPEN_AFTER_FAILURE = 128,
+    OPEN_WITH_WAL = 256,
     COMMIT_NOW = 0,
     COMMIT_DEFERRED = 1,
     COMMIT_REFUSED = 2,
@@ -93,6 +97,24 @@ enum {
     MAIN_FILE_MARK = -1,
     INTERIOR_READ_CAPACITY = 4,
     PREFETCHED_READ_CAPACITY = 256,
+    AGENT_VERSION = 1,
+    MAX_CHANNEL_COUNT = 8192,
+    CHANNEL_QUEUE_CAPACITY = 262144,
+    LOCK_TABLE_OFFSET = 65536,
+    DATABASE_MEMORY_SIZE = 131072,
+    HEARTBEAT_MILLISECONDS = 200,
+    AGENT_TIMEOUT_SECONDS = 30,
+    SESSION_CLOSED = 0,
+    SESSION_REVOKED = 1,
+    SESSION_DRAINING = 2,
+    SESSION_ACTIVE = 3,
+    CALL_REQUEST_INDEX = 0,
+    SCAN_REQUEST_INDEX = 1,
+    WAIT_REQUEST_INDEX = 2,
+    REQUESTS_PER_CHANNEL = 3,
+    AGENT_REQUEST_PENDING = 0,
+    AGENT_REQUEST_AWAITED = 1,
+    AGENT_REQUEST_COMPLETE = 2,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -174,6 +196,18 @@ typedef struct {
 _Static_assert(sizeof(picket_snapshot) == 24, "expected the size in Go");
 
 typedef struct {
+    uint64_t lineage_id;
+    uint64_t lsn;
+    uint64_t checksum;
+    uint64_t epoch;
+    uint64_t origin_hash;
+    uint64_t schema_hash;
+    uint32_t schema_cookie;
+    uint32_t encoding;
+} picket_ownership;
+_Static_assert(sizeof(picket_ownership) == 56, "expected the size in Go");
+
+typedef struct {
     uint32_t status;
     uint32_t wal_open_count;
     uint32_t wal_close_count;
@@ -183,17 +217,21 @@ typedef struct {
     uint64_t commit_number;
     picket_snapshot heads[2];
     uint64_t class_commit_numbers[512];
+    uint32_t is_committing;
+    picket_ownership ownership;
     picket_lock_queue queue;
 } picket_database_state;
-_Static_assert(sizeof(picket_database_state) == 8312, "expected the size in Go");
+_Static_assert(sizeof(picket_database_state) == 8376, "expected the size in Go");
 
 typedef struct {
     uint64_t commit_number;
     int32_t read_mark;
     int32_t level;
     int32_t refused_level;
+    uint32_t held_level;
+    uint64_t token;
 } picket_claims;
-_Static_assert(sizeof(picket_claims) == 24, "expected the size in Go");
+_Static_assert(sizeof(picket_claims) == 32, "expected the size in Go");
 
 typedef struct {
     uint64_t interior_count;
@@ -221,6 +259,53 @@ typedef struct {
     bool has_unsynced_pages;
     picket_read_history history;
 } picket_file_state;
-_Static_assert(sizeof(picket_file_state) == 1176, "expected the size in Go");
+_Static_assert(sizeof(picket_file_state) == 1184, "expected the size in Go");
+
+typedef struct {
+    uint64_t version;
+    uint64_t config_device;
+    uint64_t config_inode;
+} picket_session_request;
+_Static_assert(sizeof(picket_session_request) == 24, "expected the size in Go");
+
+typedef struct {
+    int64_t cache_size;
+    int64_t cache_index_offset;
+} picket_session_reply;
+_Static_assert(sizeof(picket_session_reply) == 16, "expected the size in Go");
+
+typedef struct {
+    uint32_t status;
+    int32_t error_codes[45];
+    uint32_t worker_heartbeat_count;
+    uint32_t agent_heartbeat_count;
+    uint32_t newest_request;
+} picket_session_state;
+_Static_assert(sizeof(picket_session_state) == 196, "expected the size in Go");
+
+typedef struct {
+    picket_message message;
+    uint32_t next;
+    uint32_t state;
+    int32_t code;
+    int32_t log_size;
+} picket_agent_request;
+_Static_assert(sizeof(picket_agent_request) == 56, "expected the size in Go");
+
+typedef struct {
+    picket_agent_request requests[3];
+    picket_file_state file;
+    uint8_t scan_payload[1024];
+    uint8_t log[4096];
+    uint8_t payload[65536];
+    uint8_t queue[262144];
+} picket_channel_memory;
+_Static_assert(sizeof(picket_channel_memory) == 334152, "expected the size in Go");
+
+typedef struct {
+    picket_session_state state;
+    picket_channel_memory channels[8192];
+} picket_session_memory;
+_Static_assert(sizeof(picket_session_memory) == 2737373384, "expected the size in Go");
 
 #endif

@@ -12,10 +12,10 @@ const char picket_fork_message[] =
 
 picket_restart_routine *_Atomic picket_restart_runtime;
 
-// fork_count is the number of forks between the load and this process. The other is its value in
-// the last process that has started a runtime.
+// fork_count is the number of forks between the load and this process. The others are its values in
+// the last process that has started a runtime, and that has opened a file.
 static unsigned fork_count;
-static _Atomic unsigned runtime_fork_count;
+static _Atomic unsigned runtime_fork_count, open_fork_count;
 static pthread_mutex_t restart_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 // A thread of the parent may have held any mutex.
@@ -34,9 +34,7 @@ bool picket_is_inherited(const picket_vfs *vfs) {
     return (vfs != NULL ? vfs->fork_count : runtime_fork_count) != fork_count;
 }
 
-// Is picket_is_inherited that logs the reason for true, unless vfs is NULL.
-bool picket_is_forked(picket_vfs *vfs) {
-    bool is_inherited = picket_is_inherited(vfs);
+static bool report_fork(picket_vfs *vfs, bool is_inherited) {
     if (is_inherited && vfs != NULL) {
         picket_log(vfs, ABI_IOERR, picket_fork_message);
         picket_set_thread_error(picket_fork_message, sizeof picket_fork_message);
@@ -44,10 +42,14 @@ bool picket_is_forked(picket_vfs *vfs) {
     return is_inherited;
 }
 
-// Returns the picket_vfs for a new file. In a child without a runtime, that is an inherited one.
-picket_vfs *picket_get_current_vfs(picket_vfs *registered) {
-    if (fork_count == 0) {
-        return registered;
+// Is picket_is_inherited that logs the reason for true, unless vfs is NULL.
+bool picket_is_forked(picket_vfs *vfs) { return report_fork(vfs, picket_is_inherited(vfs)); }
+
+// Precedes a call to the engine in this process. A child starts its runtime only then, because one
+// that uses the agent needs none.
+bool picket_lacks_runtime(picket_vfs *vfs) {
+    if (!picket_is_inherited(NULL)) {
+        return false;
     }
     pthread_mutex_lock(&restart_mutex);
     if (picket_is_inherited(NULL) && picket_restart_runtime != NULL) {
@@ -57,11 +59,25 @@ picket_vfs *picket_get_current_vfs(picket_vfs *registered) {
             runtime_fork_count = fork_count;
         }
     }
+    pthread_mutex_unlock(&restart_mutex);
+    return report_fork(vfs, picket_is_inherited(NULL));
+}
+
+// Reports whether this is a child that has opened files without a runtime.
+bool picket_has_unstarted_runtime(void) {
+    return picket_is_inherited(NULL) && open_fork_count == fork_count;
+}
+
+// Returns the picket_vfs for a new file. In a child without memory, that is an inherited one.
+picket_vfs *picket_get_current_vfs(picket_vfs *registered) {
+    if (fork_count == 0) {
+        return registered;
+    }
+    pthread_mutex_lock(&restart_mutex);
     picket_vfs *copy;
-    if (!picket_is_inherited(NULL) && picket_is_inherited(registered->current) &&
-        (copy = malloc(sizeof *copy)) != NULL) {
+    if (picket_is_inherited(registered->current) && (copy = malloc(sizeof *copy)) != NULL) {
         *copy = *registered;
-        copy->fork_count = fork_count;
+        copy->fork_count = open_fork_count = fork_count;
         registered->current = copy;
     }
     picket_vfs *current = registered->current;

@@ -55,6 +55,13 @@ typedef struct picket_index_entry {
 typedef struct picket_file {
     abi_file base;
     picket_vfs *vfs;
+    const char *name; // The argument of xOpen.
+    bool is_reader, allows_reacquisition;
+    bool has_failed;         // OP_FAIL_CONNECTION has been called, which no reopen cures.
+    bool is_lost;            // The engine has refused a reopen.
+    int requested_level;     // A copy of claims.level that outlasts a session.
+    picket_channel *channel; // NULL without the agent.
+    const uint32_t *session_status;
     uint32_t handle;
     picket_file_state *state;
     picket_database_state *shared;
@@ -176,11 +183,37 @@ void picket_start_request(picket_request *request);
 void picket_finish_request(picket_request *request);
 
 // call.c
+void picket_report_agent_error(picket_vfs *vfs, int code, const char *parts, int size);
 int picket_call_engine(picket_vfs *vfs, const picket_call *call);
 bool picket_may_bypass_engine(const picket_file *file);
 bool picket_has_lease(const picket_file *file);
 
+// attachment.c
+typedef struct {
+    picket_vfs *vfs;
+    const char *name;               // The argument of xOpen, which also holds the URI parameters.
+    const char *shared_config_path; // NULL without the agent.
+    int flags;                      // OP_OPEN describes this and the next three.
+    uint32_t handle;
+    abi_int64 page_size;
+    const picket_ownership *previous;
+} picket_open_request;
+
+typedef struct {
+    picket_channel *channel;
+    abi_int64 handle;
+    picket_shared_memory memory;
+} picket_attachment;
+
+int picket_create_attachment(const picket_open_request *request, picket_attachment *result);
+void picket_attach_file(picket_file *file, const picket_attachment *attachment);
+int picket_detach_file(picket_file *file);
+bool picket_can_reopen(const picket_file *file);
+int picket_reopen_file(picket_file *file);
+int picket_restore_session(picket_file *file);
+
 // nested_failure.c
+int picket_convert_failure(picket_file *file, int operation, int code);
 int picket_call_file(picket_file *file, picket_call *call);
 void picket_reset_virtual_tables(picket_file *file);
 
@@ -277,11 +310,12 @@ bool picket_may_be_written(picket_file *file, int size, int64_t offset);
 extern const char picket_fork_message[];
 bool picket_is_inherited(const picket_vfs *vfs);
 bool picket_is_forked(picket_vfs *vfs);
+bool picket_lacks_runtime(picket_vfs *vfs);
+bool picket_has_unstarted_runtime(void);
 picket_vfs *picket_get_current_vfs(picket_vfs *registered);
 
 // thread_error.c
 void picket_log(picket_vfs *vfs, int code, const char *message);
-const char *picket_get_thread_error(void);
 
 // open.c
 extern const int picket_pending_file_size;
@@ -330,7 +364,7 @@ static inline bool picket_is_checkpointing(const picket_file *file) {
 
 // database.c, wal.c, journal.c
 void picket_initialize_database(picket_file *file, picket_vfs *vfs, const char *name,
-                                uint32_t handle, const picket_shared_memory *memory);
+                                const picket_attachment *attachment);
 bool picket_is_database(const abi_file *file);
 int picket_read_database(abi_file *file, void *data, int size, abi_int64 offset);
 int picket_open_wal(picket_file *database, picket_wal *wal);
@@ -350,9 +384,11 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 #define COMPARE_AND_SWAP(word, expected, value)                                                    \
     __atomic_compare_exchange_n(&(word), expected, value, false, __ATOMIC_SEQ_CST, __ATOMIC_SEQ_CST)
 
-// Reports whether the database's status has no flag, and has not changed during the transaction.
+// Reports whether the database's status has no flag, and has not changed during the transaction,
+// and whether the connection still has its locks.
 static inline bool picket_is_current(const picket_file *file) {
-    return LOAD(file->shared->status) == file->state->generation;
+    return LOAD(file->shared->status) == file->state->generation &&
+           LOAD(*file->session_status) >= SESSION_DRAINING;
 }
 
 #endif

@@ -15,11 +15,11 @@ import (
 // layers lists the C files. Each uses only the symbols of the files before it.
 var layers = [][]string{
 	// The process and the transport.
-	{"default_methods", "descriptors", "handoff", "thread_error", "fork", "call"},
+	{"default_methods", "descriptors", "handoff", "thread_error", "fork", "sharing", "agent_start", "agent_session", "agent_call", "call"},
 	// What SQLite does not tell a VFS.
 	{"file_index", "pager", "attached", "nested_failure", "locking_mode", "local_guard", "serialize"},
 	// Transactions, and the cases that need no call to the engine.
-	{"queue", "cache", "wal_index", "commit", "lock_table", "locks", "wal_locks"},
+	{"queue", "cache", "wal_index", "attachment", "commit", "lock_table", "locks", "wal_locks"},
 	// SQLite's files and the VFS.
 	{"pragma", "superjournal", "journal", "database", "wal", "pathname", "open", "literal_uri", "vfs"},
 }

@@ -4,16 +4,18 @@
 // becomes a wait in the engine's lock queue.
 #include <sys/param.h>
 
-#include "glue.h"
+#include "agent.h"
 
 // The last lock of this thread, if that was refused. An xSleep names no file.
 static __thread struct {
+    picket_channel *channel;
     uint32_t handle;
     int level;
 } refused_lock;
 
 int picket_refuse_lock(const picket_file *file, int level) {
     refused_lock.handle = file->handle;
+    refused_lock.channel = file->channel;
     // The retry of a write can be refused its shared lock already.
     refused_lock.level = MAX(level, file->retried_level);
     if (level != ABI_LOCK_EXCLUSIVE) {
@@ -22,13 +24,25 @@ int picket_refuse_lock(const picket_file *file, int level) {
     return ABI_BUSY;
 }
 
+static bool call_wait(picket_vfs *vfs, picket_channel *channel, uint32_t handle, int level,
+                      int microseconds) {
+    if (channel != NULL && !picket_set_waiting(channel, true)) {
+        return false;
+    }
+    int code = CALL_ENGINE(vfs, OP_WAIT_FOR_LOCK, .argument = level, .handle = handle,
+                           .channel = channel, .offset = microseconds);
+    if (channel != NULL) {
+        picket_set_waiting(channel, false);
+    }
+    return code == ABI_OK;
+}
+
 // Returns false to leave the sleep to the caller.
 bool picket_wait_for_lock(picket_vfs *vfs, int microseconds) {
     int level = refused_lock.level;
     refused_lock.level = ABI_LOCK_NONE;
-    return level != ABI_LOCK_NONE && !picket_is_inherited(vfs) &&
-           CALL_ENGINE(vfs, OP_WAIT_FOR_LOCK, .argument = level, .handle = refused_lock.handle,
-                       .offset = microseconds) == ABI_OK;
+    return level != ABI_LOCK_NONE && !picket_is_inherited(vfs) && microseconds >= 0 &&
+           call_wait(vfs, refused_lock.channel, refused_lock.handle, level, microseconds);
 }
 
 // Precedes a transaction. A connection that retries without this VFS's xSleep would never find the
@@ -42,14 +56,14 @@ void picket_wait_before_retry(picket_file *file) {
     }
     STORE(file->state->claims.refused_level, ABI_LOCK_NONE);
     if (file->writer_grant_count != grant_count && LOAD(file->shared->queue.next_writer) != 0) {
-        (void)CALL_ENGINE(file->vfs, OP_WAIT_FOR_LOCK, .argument = file->retried_level,
-                          .handle = file->handle, .offset = 0);
+        call_wait(file->vfs, file->channel, file->handle, file->retried_level, 0);
     }
 }
 
 static void pass_lock(picket_file *file) {
     if (LOAD(file->shared->queue.length) != 0) {
-        (void)CALL_ENGINE(file->vfs, OP_PASS_LOCK, .handle = file->handle, .has_successor = true);
+        (void)CALL_ENGINE(file->vfs, OP_PASS_LOCK, .handle = file->handle, .channel = file->channel,
+                          .has_successor = true);
     }
 }
 
@@ -57,8 +71,24 @@ static uint32_t encode_lock(const picket_file *file, int level) {
     return file->state->holder * HOLDER_UNIT + level;
 }
 
+// Precedes each attempt to take a lock, and follows a release. See engine/lock_repair.go.
+static void claim_level(picket_file *file, int level) {
+    uint32_t *claim = &file->state->claims.held_level;
+    __atomic_store_n(claim, (*claim / HOLDER_UNIT + 1) * HOLDER_UNIT + level, __ATOMIC_RELEASE);
+}
+
+// The agent may have given the lock of a stopped process to another one.
+static void replace_own_lock(const picket_file *file, uint32_t *lock_word, uint32_t replacement) {
+    uint32_t lock = LOAD(*lock_word);
+    if (lock != 0 && lock / HOLDER_UNIT == file->state->holder) {
+        COMPARE_AND_SWAP(*lock_word, &lock, replacement);
+    }
+}
+
 int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
     refused_lock.level = ABI_LOCK_NONE;
+    claim_level(file, MAX(file->held_level,
+                          lock_word == &file->locks->writer ? ABI_LOCK_RESERVED : ABI_LOCK_NONE));
     uint32_t reserved = encode_lock(file, ABI_LOCK_RESERVED);
     uint32_t next_writer = LOAD(file->shared->queue.next_writer);
     return (next_writer == 0 || next_writer == reserved) &&
@@ -68,7 +98,7 @@ int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
 }
 
 void picket_release_lock(picket_file *file, uint32_t *lock_word) {
-    STORE(*lock_word, 0);
+    replace_own_lock(file, lock_word, 0);
     pass_lock(file);
 }
 
@@ -82,7 +112,7 @@ void picket_return_unused_grant(picket_file *file) {
 }
 
 static uint64_t *get_holder_word(const picket_file *file, uint64_t *holders) {
-    return &holders[file->state->holder / HOLDERS_PER_WORD];
+    return &holders[file->state->holder % MAX_HOLDER_COUNT / HOLDERS_PER_WORD];
 }
 
 static uint64_t get_holder_bit(const picket_file *file) {
@@ -113,8 +143,9 @@ static bool is_reader_blocked(const picket_file *file) {
 // Any level above ABI_LOCK_SHARED requires that file has reserved the writer's lock word.
 void picket_set_held_level(picket_file *file, int level) {
     picket_lock_table *locks = file->locks;
+    claim_level(file, MAX(level, file->held_level));
     if (level > ABI_LOCK_SHARED) {
-        STORE(locks->writer, encode_lock(file, level));
+        replace_own_lock(file, &locks->writer, encode_lock(file, level));
     } else if (file->held_level > ABI_LOCK_SHARED) {
         picket_release_lock(file, &locks->writer);
     }
@@ -127,7 +158,7 @@ void picket_set_held_level(picket_file *file, int level) {
     } else if (file->held_level == ABI_LOCK_NONE) {
         __atomic_fetch_or(reader_word, get_holder_bit(file), __ATOMIC_SEQ_CST);
     }
-    file->held_level = level;
+    claim_level(file, file->held_level = level);
 }
 
 // A reader and a writer each announce their lock before they check for the other. The first checks

@@ -44,8 +44,8 @@ static int answer_exclusive(picket_file *file, char **arguments) {
 
 static int set_exclusive_mode(picket_file *file, char **arguments) {
     sqlite_pager *pager = picket_get_pager(file);
-    if (pager == NULL || file->state->is_reader) { // A reader has no lock to keep.
-        arguments[2][0] = '?';                     // SQLite treats an unknown mode as a query.
+    if (pager == NULL || file->is_reader) { // A reader has no lock to keep.
+        arguments[2][0] = '?';              // SQLite treats an unknown mode as a query.
         return ABI_NOTFOUND;
     }
     file->follows_default = false;
@@ -108,7 +108,7 @@ bool picket_reclaim_exclusive_mode(picket_file *file) {
         return false;
     }
     file->pager->exclusiveMode = false;
-    file->is_exclusive = file->follows_default = !file->state->is_reader;
+    file->is_exclusive = file->follows_default = !file->is_reader;
     return true;
 }
 
@@ -158,7 +158,7 @@ static int complete_hidden_ends(picket_file *file) {
 // Reports whether the next transaction can continue a hidden one. Its shared lock has kept every
 // commit of the process out, and the lease all others. The backup API could not restart.
 static bool can_keep_lock(picket_file *file) {
-    return !file->state->is_reader && file->state->claims.level == ABI_LOCK_SHARED &&
+    return !file->is_reader && file->state->claims.level == ABI_LOCK_SHARED &&
            picket_is_current(file) && picket_has_lease(file);
 }
 
@@ -211,7 +211,7 @@ int picket_suspend_exclusive_mode(picket_file *file) {
     }
     file->is_mode_suspended = true;
     file->has_first_page = false;
-    file->is_exclusive = pager->exclusiveMode && !file->state->is_reader;
+    file->is_exclusive = pager->exclusiveMode && !file->is_reader;
     file->follows_default &= file->is_exclusive;
     pager->exclusiveMode = false;
     if (file->is_exclusive && is_attached) {

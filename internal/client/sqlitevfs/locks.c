@@ -7,8 +7,8 @@
 
 // Releases what exclusive mode has kept, once that mode has ended.
 void picket_release_unused_levels(picket_file *file) {
-    if (!file->is_exclusive && file->held_level > file->state->claims.level) {
-        picket_set_held_level(file, file->state->claims.level);
+    if (!file->is_exclusive && file->held_level > file->requested_level) {
+        picket_set_held_level(file, file->requested_level);
     }
 }
 
@@ -16,9 +16,13 @@ void picket_release_unused_levels(picket_file *file) {
 int picket_start_transaction(picket_file *file) {
     picket_wait_before_retry(file);
     int code = picket_suspend_exclusive_mode(file);
-    return code == ABI_OK && (file->state->is_reader || !picket_has_lease(file))
-               ? CALL_FILE(file, OP_START_TRANSACTION)
-               : code;
+    if (code != ABI_OK || (code = picket_restore_session(file)) != ABI_OK ||
+        (!file->is_reader && picket_has_lease(file))) {
+        return code;
+    }
+    code = CALL_FILE(file, OP_START_TRANSACTION,
+                     .argument = file->allows_reacquisition && picket_can_reopen(file));
+    return code == ABI_NOTFOUND ? picket_reopen_file(file) : code;
 }
 
 // Follows the first lock of a transaction, which a handover in progress may have missed.
@@ -37,6 +41,9 @@ static int check_new_level(picket_file *file, int previous_level) {
     if (previous_level == ABI_LOCK_SHARED) { // See openWAL in the engine.
         return LOAD(database->wal_open_count) == file->wal_close_count ? ABI_OK : ABI_BUSY;
     }
+    if (previous_level == ABI_LOCK_NONE && LOAD(database->is_committing)) {
+        return ABI_BUSY;
+    }
     // A commit in WAL mode leaves the change counter, by which SQLite validates its page cache.
     uint32_t close_count = LOAD(database->wal_close_count);
     if (previous_level != ABI_LOCK_NONE || close_count == file->wal_close_count) {
@@ -47,12 +54,14 @@ static int check_new_level(picket_file *file, int previous_level) {
 }
 
 static int raise_level(picket_file *file, int level) {
-    int previous_level = file->state->claims.level, previous_held_level = file->held_level;
-    int code = picket_hold_level(file, level);
+    int previous_level = file->requested_level, previous_held_level = file->held_level;
+    // The locks of an ended session would only block others, or be blocked forever.
+    int code = LOAD(*file->session_status) < SESSION_DRAINING ? CALL_FILE(file, OP_CHECK_FAILURE)
+                                                              : picket_hold_level(file, level);
     if (code != ABI_OK) {
         return code;
     }
-    STORE(file->state->claims.level, level);
+    STORE(file->state->claims.level, file->requested_level = level);
     code = previous_level == ABI_LOCK_NONE ? picket_check_handover(file) : ABI_OK;
     if (code == ABI_OK) {
         code = check_new_level(file, previous_level);
@@ -61,7 +70,7 @@ static int raise_level(picket_file *file, int level) {
         code = picket_guard_local_files(file);
     }
     if (code != ABI_OK) {
-        STORE(file->state->claims.level, previous_level);
+        STORE(file->state->claims.level, file->requested_level = previous_level);
         picket_set_held_level(file, previous_held_level);
     }
     return code;
@@ -75,7 +84,7 @@ int picket_lock_database(abi_file *base, int level) {
     } else if (code == ABI_OK && picket_reclaim_exclusive_mode(file) && file->wal != NULL) {
         code = picket_restart_statement(file); // SQLite would stop locking the WAL index.
     }
-    return code == ABI_OK && level > file->state->claims.level ? raise_level(file, level) : code;
+    return code == ABI_OK && level > file->requested_level ? raise_level(file, level) : code;
 }
 
 int picket_unlock_database(abi_file *base, int level) {
@@ -84,15 +93,15 @@ int picket_unlock_database(abi_file *base, int level) {
     if (picket_is_forked(file->vfs)) {
         return ABI_IOERR;
     }
-    if (file->wal == NULL && state->claims.level > ABI_LOCK_SHARED) {
+    if (file->wal == NULL && file->requested_level > ABI_LOCK_SHARED) {
         picket_end_writing(file);
     }
     picket_drop_page_copy(file);
-    int code = state->has_transaction || state->has_unsynced_pages || state->is_reader ||
+    int code = state->has_transaction || state->has_unsynced_pages || file->is_reader ||
                        state->needs_engine
                    ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
                    : ABI_OK;
-    STORE(state->claims.level, MIN(level, state->claims.level));
+    STORE(state->claims.level, file->requested_level = MIN(level, file->requested_level));
     picket_release_unused_levels(file);
     if (level == ABI_LOCK_NONE) {
         picket_return_unused_grant(file);

@@ -95,7 +95,7 @@ static bool configure_writable_schema(picket_file *file, int value) {
 void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *);
 
 // code is SQLITE_IOERR or SQLITE_FULL.
-static int convert_failure(picket_file *file, int operation, int code) {
+int picket_convert_failure(picket_file *file, int operation, int code) {
     if (has_statement(file, is_rtree_estimate)) {
         if (picket_notify_hidden_rollback != NULL &&
             file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE) {
@@ -150,6 +150,8 @@ static bool may_be_nested(const picket_call *call) {
 
 int picket_call_file(picket_file *file, picket_call *call) {
     call->handle = file->handle;
+    call->channel = file->channel;
+    file->has_failed |= call->operation == OP_FAIL_CONNECTION;
     // OP_PASS_LOCK then follows a commit.
     call->has_successor |= LOAD(file->shared->queue.length) != 0;
     call->queue = file->queue;
@@ -158,7 +160,7 @@ int picket_call_file(picket_file *file, picket_call *call) {
     bool causes_rollback =
         (primary_code == ABI_IOERR && code != ABI_IOERR_SHORT_READ) || primary_code == ABI_FULL;
     return causes_rollback && file->connection != NULL && may_be_nested(call)
-               ? convert_failure(file, call->operation, code)
+               ? picket_convert_failure(file, call->operation, code)
                : code;
 }
 

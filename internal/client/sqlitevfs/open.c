@@ -4,8 +4,6 @@
 // If OP_OPEN needs the role, it answers SQLITE_NOTFOUND. The file is then pending until
 // SQLITE_FCNTL_PDB names the connection, which is still part of SQLite's open.
 #include <pthread.h>
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 
 #include "glue.h"
@@ -19,50 +17,16 @@ __attribute__((destructor)) static void record_exiting_thread(void) {
 
 typedef struct {
     abi_file base;
-    picket_vfs *vfs;
-    const char *name; // The argument of xOpen, which also holds the URI parameters.
-    int flags;        // Of OP_OPEN.
-    uint32_t main_handle;
+    picket_open_request request;
     int code; // Of the failed open. SQLite ignores the result of SQLITE_FCNTL_PDB.
 } pending_file;
 
-// Returns the payload of OP_OPEN, which the caller frees, or NULL.
-static char *encode_uri(const pending_file *request, size_t *size) {
-    const abi_routines *sqlite = &request->vfs->sqlite;
-    char *payload;
-    FILE *stream = open_memstream(&payload, size);
-    if (stream == NULL) {
-        return NULL;
-    }
-    const char *name = request->name, *key;
-    int name_size = strcspn(name, (char[]){NAME_SUFFIX_SEPARATOR, '\0'});
-    bool has_failed = fprintf(stream, "%.*s%c", name_size, name, '\0') < 0;
-    for (int index = 0; (key = sqlite->uri_key(name, index)) != NULL; index++) {
-        has_failed |=
-            fprintf(stream, "%s%c%s%c", key, '\0', sqlite->uri_parameter(name, key), '\0') < 0;
-    }
-    if (fclose(stream) != 0 || has_failed) {
-        free(payload);
-        return NULL;
-    }
-    return payload;
-}
-
 // Changes file only if it succeeds.
-static int open_database(pending_file request, abi_file *file) {
-    size_t size;
-    char *payload = encode_uri(&request, &size);
-    if (payload == NULL) {
-        return ABI_IOERR_NOMEM;
-    }
-    abi_int64 handle;
-    picket_shared_memory memory;
-    int code =
-        CALL_ENGINE(request.vfs, OP_OPEN, .argument = request.flags, .handle = request.main_handle,
-                    .payload = payload, .size = size, .result = &handle, .memory = &memory);
-    free(payload);
+static int open_database(picket_open_request request, abi_file *file) {
+    picket_attachment attachment;
+    int code = picket_create_attachment(&request, &attachment);
     if (code == ABI_OK) {
-        picket_initialize_database((picket_file *)file, request.vfs, request.name, handle, &memory);
+        picket_initialize_database((picket_file *)file, request.vfs, request.name, &attachment);
     }
     return code;
 }
@@ -85,22 +49,23 @@ static int get_pending_size(abi_file *base, abi_int64 *size) {
     return ((pending_file *)base)->code;
 }
 
-static void set_role(pending_file *file, sqlite3 *connection) {
-    const abi_routines *sqlite = &file->vfs->sqlite;
+static void set_role(picket_open_request *request, sqlite3 *connection) {
+    const abi_routines *sqlite = &request->vfs->sqlite;
     // With SQLITE_ENABLE_API_ARMOR the name is NULL until sqlite3_open_v2 has opened main.
     const char *main_name = sqlite->db_filename(connection, "main");
     abi_file *main_file = NULL;
     if (main_name != NULL) {
         sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
     }
-    if (picket_is_database(main_file) && !picket_is_inherited(((picket_file *)main_file)->vfs)) {
-        file->main_handle = ((picket_file *)main_file)->handle;
-        file->flags |= OPEN_HAS_MAIN;
+    if (picket_is_database(main_file) && !picket_is_inherited(((picket_file *)main_file)->vfs) &&
+        ((picket_file *)main_file)->channel == NULL && request->shared_config_path == NULL) {
+        request->handle = ((picket_file *)main_file)->handle;
+        request->flags |= OPEN_HAS_MAIN;
     }
     // Under a VFS that wraps this one, only the name identifies the main file.
-    bool is_attached =
-        picket_is_database(main_file) || (main_name != NULL && strcmp(main_name, file->name) != 0);
-    file->flags |= is_attached ? OPEN_AS_ATTACHED : OPEN_AS_MAIN;
+    bool is_attached = picket_is_database(main_file) ||
+                       (main_name != NULL && strcmp(main_name, request->name) != 0);
+    request->flags |= is_attached ? OPEN_AS_ATTACHED : OPEN_AS_MAIN;
 }
 
 static int control_pending(abi_file *base, int opcode, void *argument) {
@@ -108,8 +73,8 @@ static int control_pending(abi_file *base, int opcode, void *argument) {
         return ABI_NOTFOUND;
     }
     pending_file *file = (pending_file *)base;
-    set_role(file, *(sqlite3 **)argument);
-    int code = open_database(*file, base);
+    set_role(&file->request, *(sqlite3 **)argument);
+    int code = open_database(file->request, base);
     if (code != ABI_OK) {
         return file->code = code;
     }
@@ -137,7 +102,10 @@ int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int
     picket_notify_open();
     picket_take_pending_name();
     picket_reserve_standard_descriptors();
-    pending_file request = {{&methods}, vfs, name, .code = ABI_CANTOPEN};
+    picket_open_request request = {
+        vfs, name,
+        picket_find_shared_config(vfs->sqlite.uri_parameter(name, "share"),
+                                  vfs->sqlite.uri_parameter(name, "config"))};
     request.flags = (flags & ABI_OPEN_CREATE ? OPEN_CREATES : 0) |
                     (flags & ABI_OPEN_READWRITE ? 0 : OPEN_READ_ONLY) |
                     (pthread_equal(pthread_self(), exiting_thread) ? OPEN_IN_DESTRUCTOR : 0);
@@ -145,6 +113,6 @@ int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int
     if (code != ABI_NOTFOUND) {
         return code;
     }
-    *(pending_file *)file = request;
+    *(pending_file *)file = (pending_file){{&methods}, request, ABI_CANTOPEN};
     return ABI_OK;
 }

@@ -61,7 +61,8 @@ void picket_enable_locking(picket_file *file) {
         pager->eState = PAGER_OPEN;
         pager->eLock = ABI_LOCK_NONE;
         // The xFileSize of the open has begun a read.
-        CALL_ENGINE(file->vfs, OP_END_TRANSACTION, .handle = file->handle);
+        CALL_ENGINE(file->vfs, OP_END_TRANSACTION, .handle = file->handle,
+                    .channel = file->channel);
     }
     file->has_enabled_locks = pager->noLock == 0;
 }

@@ -10,7 +10,7 @@
 static int check_connection(picket_file *file) {
     int code = ABI_OK;
     for (picket_schema schema = {0}; code == ABI_OK && picket_find_next_schema(file, &schema);) {
-        if (schema.file != NULL) {
+        if (schema.file != NULL && !picket_may_bypass_engine(schema.file)) {
             code = CALL_FILE(schema.file, OP_CHECK_FAILURE);
         }
     }
@@ -56,7 +56,10 @@ int picket_handle_pragma(picket_file *file, char **arguments) {
         return ABI_IOERR_NOMEM;
     }
     strncpy(text, name, PRAGMA_CAPACITY - 1);
-    int code = CALL_FILE(file, OP_RUN_PRAGMA, .payload = text, .size = PRAGMA_CAPACITY);
+    int code = picket_restore_session(file);
+    if (code == ABI_OK) {
+        code = CALL_FILE(file, OP_RUN_PRAGMA, .payload = text, .size = PRAGMA_CAPACITY);
+    }
     if (code == ABI_OK || (code == ABI_ERROR && text[0] != '\0')) {
         arguments[0] = file->vfs->sqlite.mprintf("%s", text);
     }

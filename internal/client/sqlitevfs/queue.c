@@ -67,7 +67,8 @@ void picket_drop_replaced_frames(picket_file *file, int64_t offset) {
 
 // Frees the queue of a large transaction that has ended.
 void picket_trim_queue(picket_file *file) {
-    if (file->queue_capacity > RETAINED_CAPACITY && file->state->queue_size == 0) {
+    if (file->channel == NULL && file->queue_capacity > RETAINED_CAPACITY &&
+        file->state->queue_size == 0) {
         free(file->queue);
         file->queue = NULL;
         file->queue_capacity = 0;

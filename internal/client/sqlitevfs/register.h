@@ -2,6 +2,7 @@
 #ifndef PICKET_REGISTER_H
 #define PICKET_REGISTER_H
 
+#include <pthread.h>
 #include <stdbool.h>
 
 #include "abi.h"
@@ -18,6 +19,19 @@ bool picket_enable_handoff(void);
 // routine.
 typedef picket_request_queue *picket_restart_routine(void);
 extern picket_restart_routine *_Atomic picket_restart_runtime __attribute__((visibility("hidden")));
+
+// Creates a thread that is not the Go runtime's.
+extern __typeof__(pthread_create) *picket_create_thread __attribute__((visibility("hidden")));
+
+// The absolute path of the extension, or NULL.
+extern const char *picket_library_path __attribute__((visibility("hidden")));
+
+// Takes the URI parameters share and config, or NULL for a missing one. Returns the absolute path
+// of the configuration if the open uses the agent, and otherwise NULL.
+const char *picket_find_shared_config(const char *share, const char *path);
+
+// Returns this thread's most recent error, or NULL.
+const char *picket_get_thread_error(void) __attribute__((visibility("hidden")));
 
 // Registers the VFS "picket" with the SQLite that provides routines, unless it has one already.
 int picket_register_vfs(const abi_routines *routines);

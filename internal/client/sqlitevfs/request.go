@@ -5,7 +5,6 @@ import "C"
 
 import (
 	"runtime"
-	"strings"
 	"sync"
 	"unsafe"
 
@@ -34,7 +33,7 @@ func (r *request) serveCall() {
 	reply := session.ServeCall(engine.Call{Message: message, Payload: getBytes(r.payload, r.message.payload_size), Queue: getBytes(r.queue, r.queue_capacity)})
 	r.code = C.int(reply.Code)
 	if reply.Cause != nil {
-		r.setLog(reply.Cause.Error())
+		r.log_size = C.int(reply.EncodeLog(getBytes(unsafe.Pointer(&r.log), C.TEXT_CAPACITY)))
 	}
 	if message.Operation == engineabi.OpOpen && reply.Code == engineabi.SQLiteOK {
 		r.shareMemory(uint32(message.Result))
@@ -50,21 +49,6 @@ func (r *request) shareMemory(handle uint32) {
 	// r.memory is uninitialized, and a store of pointers would show its old content to the garbage collector.
 	type addresses = [C.sizeof_picket_shared_memory]byte
 	*(*addresses)(unsafe.Pointer(&r.memory)) = *(*[unsafe.Sizeof(memory)]byte)(unsafe.Pointer(&memory))
-}
-
-// setLog splits a long text at spaces, because the sqlite3_log of SQLite 3.40 truncates it to 209 bytes.
-func (r *request) setLog(text string) {
-	const maxPartSize = 200
-	log := getBytes(unsafe.Pointer(&r.log), C.TEXT_CAPACITY)[:0]
-	for text != "" && len(log)+maxPartSize < cap(log) {
-		size := min(len(text), maxPartSize)
-		if space := strings.LastIndexByte(text[:size], ' '); size < len(text) && space > 0 {
-			size = space + 1
-		}
-		log = append(append(log, text[:size]...), 0)
-		text = text[size:]
-	}
-	r.log_size = C.int(len(log))
 }
 
 func getBytes(data unsafe.Pointer, size C.int) []byte { return unsafe.Slice((*byte)(data), size) }

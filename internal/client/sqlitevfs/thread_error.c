@@ -4,6 +4,7 @@
 #include <string.h>
 
 #include "glue.h"
+#include "register.h"
 
 // A thread-local array would exceed the static TLS that dlopen has to spare.
 static pthread_key_t error_key;
@@ -14,7 +15,7 @@ __attribute__((constructor)) static void create_error_key(void) {
 }
 
 void picket_set_thread_error(const char *parts, int size) {
-    if (!has_error_key || picket_are_calls_direct()) { // A goroutine has no thread of its own.
+    if (!has_error_key) {
         return;
     }
     char *text = size > 0 ? malloc(size) : NULL, *end = text;

@@ -38,8 +38,7 @@ static int open_file(abi_vfs *base, const char *name, abi_file *file, int flags,
     }
     if (flags & ABI_OPEN_MAIN_DB) {
         int code = picket_open_main_file(vfs, name, file, flags);
-        if (out_flags != NULL && picket_is_database(file) &&
-            ((picket_file *)file)->state->is_reader) {
+        if (out_flags != NULL && picket_is_database(file) && ((picket_file *)file)->is_reader) {
             *out_flags = (flags & ~(ABI_OPEN_READWRITE | ABI_OPEN_CREATE)) | ABI_OPEN_READONLY;
         }
         return code;

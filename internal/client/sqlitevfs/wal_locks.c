@@ -38,9 +38,8 @@ static void release_snapshot(picket_file *file) {
 
 static int end_read(picket_file *file) {
     release_snapshot(file);
-    int code = file->state->is_reader || file->state->needs_engine
-                   ? CALL_FILE(file, OP_END_TRANSACTION)
-                   : ABI_OK;
+    int code =
+        file->is_reader || file->state->needs_engine ? CALL_FILE(file, OP_END_TRANSACTION) : ABI_OK;
     picket_release_unused_levels(file);
     picket_return_unused_grant(file);
     picket_resume_exclusive_mode(file);
@@ -126,7 +125,10 @@ static int lock_writer(picket_file *file) {
 // slot. It then locks the read slots that are in its way.
 static int lock_for_checkpoint(picket_file *file, int slot) {
     abi_int64 read_mark;
-    int code = CALL_FILE(file, OP_LOCK_INDEX, .argument = slot, .result = &read_mark);
+    int code = picket_restore_session(file);
+    if (code == ABI_OK) {
+        code = CALL_FILE(file, OP_LOCK_INDEX, .argument = slot, .result = &read_mark);
+    }
     if (code == ABI_OK && slot == WRITE_SLOT) {
         code = picket_reserve_lock(file, &file->locks->wal_writer);
     }

@@ -1,6 +1,11 @@
 package volume
 
-import "github.com/pumice-fleetworks/picket/internal/client/blockcache"
+import (
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+)
 
 // Observer receives what code outside the Go runtime needs to read a volume's cached blocks. Its methods must not block.
 type Observer interface {
@@ -45,4 +50,9 @@ func (v *Volume) PeekAt(p []byte, offset int64) bool {
 // It returns the window in blocks of the sequential scan that the read continues, or 0.
 func (v *Volume) ReportPrefetchedRead(block uint64) (windowBlockCount int) {
 	return v.reader.readAhead.recordPrefetchedRead(block)
+}
+
+// GetLeaseDuration requires that a volume has been opened.
+func (m *Manager) GetLeaseDuration() time.Duration {
+	return m.GetDefaultLockTimeout() - timing.OperationTimeout
 }

@@ -57,6 +57,7 @@ type Volume struct {
 	follower *quorum.Reader
 	// snapshotVersion identifies the snapshot that the first BeginRead has found.
 	snapshotVersion uint64
+	provenance      Provenance
 }
 
 // newVolume builds the volume of a session, or closes the session.
@@ -65,7 +66,7 @@ func (m *Manager) newVolume(ctx context.Context, opened session, recovery *quoru
 	if err := v.state.recoverState(&v.database, recovery); err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}
-	v.meter.Origin = time.Now()
+	v.meter.Origin, v.provenance = time.Now(), findProvenance(recovery)
 	v.setFamily(cmp.Or(recovery.GetOrigin(), v.name))
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.reader, v.checkpointer = newReader(&v.database, &v.state), newCheckpointer(&v.database, &v.state)

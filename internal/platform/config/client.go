@@ -12,6 +12,12 @@ import (
 // EnvironmentVariable holds the default path of the client configuration.
 const EnvironmentVariable = "PICKET_CONFIG"
 
+// The values of Client.Share and of the URI parameter share.
+const (
+	ShareHost    = "host"
+	ShareProcess = "process"
+)
+
 // Client is the content of client.json and admin.json.
 type Client struct {
 	Credentials
@@ -24,6 +30,8 @@ type Client struct {
 	Zone string `json:"zone,omitempty"`
 	// MemoryBudgetMiB limits the process's block cache and memtables. 0 selects the default.
 	MemoryBudgetMiB int `json:"memory_budget_mib,omitempty"`
+	// Share is the default of the URI parameter share. sqlitevfs/sharing.c reads it too.
+	Share string `json:"share,omitempty"`
 }
 
 // LoadClient reads the client configuration at path, or at $PICKET_CONFIG if path is empty.
@@ -51,6 +59,9 @@ func LoadClient(path string) (*Client, error) {
 func (c *Client) Validate() error {
 	if len(c.Nodes)+len(c.Monitors) == 0 {
 		return errors.New("nodes and monitors are both empty, expected at least one address")
+	}
+	if c.Share != "" && c.Share != ShareHost && c.Share != ShareProcess {
+		return fmt.Errorf("share is %q, expected host or process", c.Share)
 	}
 	if c.MemoryBudgetMiB < 0 {
 		return fmt.Errorf("memory_budget_mib is %d, expected 0 or more", c.MemoryBudgetMiB)

@@ -11,6 +11,7 @@ import (
 // It is the same for every link to a configuration, and for every copy of it.
 func (c *Client) LoadFingerprint() (string, error) {
 	content := *c
+	content.Share = "" // A URI can set it too.
 	for _, path := range content.GetPaths() {
 		data, err := os.ReadFile(*path)
 		if err != nil {

@@ -44,8 +44,10 @@ import "C"
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"runtime"
 	"sync"
+	"unsafe"
 
 	"github.com/mattn/go-sqlite3"
 )
@@ -53,6 +55,26 @@ import (
 // Handle is the sqlite3 of a connection. It is valid until that connection is closed.
 type Handle struct {
 	connection *C.sqlite3
+}
+
+// OpenError is an error of OpenConnection, with the last cause that the VFS has reported meanwhile.
+type OpenError struct {
+	error
+	Cause string
+}
+
+// Unwrap returns SQLite's error.
+func (e *OpenError) Unwrap() error { return e.error }
+
+// UsesAgent reports whether the agent would own a database with these URI parameters.
+func UsesAgent(parameters url.Values) bool {
+	getParameter := func(key string) *C.char {
+		if !parameters.Has(key) {
+			return nil
+		}
+		return (*C.char)(unsafe.Pointer(unsafe.StringData(parameters.Get(key) + "\x00")))
+	}
+	return C.picket_find_shared_config(getParameter("share"), getParameter("config")) != nil
 }
 
 var watchConnections = sync.OnceFunc(func() { C.watch_connections() })
@@ -64,8 +86,11 @@ func OpenConnection(driver *sqlite3.SQLiteDriver, uri string) (*sqlite3.SQLiteCo
 	defer runtime.UnlockOSThread()
 	outerConnection := C.swap_first_connection(nil)
 	defer C.swap_first_connection(outerConnection)
+	C.picket_set_thread_error(nil, 0)
 	connection, err := driver.Open(uri)
-	if err != nil {
+	if cause := C.GoString(C.picket_get_thread_error()); err != nil && cause != "" {
+		return nil, Handle{}, &OpenError{err, cause}
+	} else if err != nil {
 		return nil, Handle{}, err
 	}
 	handle := Handle{C.swap_first_connection(nil)}

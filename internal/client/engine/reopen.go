@@ -1,0 +1,211 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"unsafe"
+
+	"github.com/pumice-fleetworks/picket/internal/client/btree"
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+// Between two transactions, the glue can replace a connection's file with a new one: after the end of its session with the agent, and with
+// reacquire=1 after a takeover. It presents the engineabi.Ownership of the old file, and SQLite then discards its page cache. See journal/reopen.md.
+
+var (
+	// errReopenRefused is wrapped by each error after which the glue makes no further attempt.
+	errReopenRefused = errors.New("the connection must be closed")
+	errOtherOwner    = fmt.Errorf("%w: another server may have owned the database since its last transaction", errReopenRefused)
+	errReplaced      = fmt.Errorf("%w: the database has been deleted or replaced", errReopenRefused)
+	errWALEnded      = fmt.Errorf("%w: the database has left WAL mode or changed its page size", errReopenRefused)
+	// errReopenNeeded asks the glue to reopen the file.
+	errReopenNeeded = errors.New("another owner has taken the database")
+)
+
+// lineage is a series of ownerships of a database with no other server's between them.
+type lineage struct {
+	// provenance is that of this process's first ownership in the series.
+	provenance volume.Provenance
+	ownID      uint64
+
+	mutex sync.Mutex
+	// inheritedID is the ID that an earlier agent gave to the series, or else ownID.
+	inheritedID uint64
+	lastMark    volume.LogMark
+}
+
+// lineages maps a databaseKey to the agent's latest *lineage.
+var lineages sync.Map
+
+// joinLineage follows the open of the agent's volume.
+func (d *Database) joinLineage() {
+	id := rand.Uint64()
+	d.lineage = &lineage{provenance: d.volume.GetProvenance(), ownID: id, inheritedID: id}
+	if latest, exists := lineages.Load(d.key); exists && latest.(*lineage).isFollowedBy(d.lineage.provenance) {
+		d.lineage = latest.(*lineage)
+	}
+	lineages.Store(d.key, d.lineage)
+	d.publishOwnershipLocked()
+}
+
+func (l *lineage) isFollowedBy(next volume.Provenance) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return next.FollowsOwner(l.lastMark)
+}
+
+func (l *lineage) recordMark(mark volume.LogMark) (id uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastMark = mark
+	return l.inheritedID
+}
+
+func getMark(o engineabi.Ownership) volume.LogMark {
+	return volume.LogMark{LSN: o.LSN, Checksum: o.Checksum, Epoch: o.Epoch}
+}
+
+// admitOwnership reports whether previous belongs to l. It adopts the ID of the preceding agent, for the connections that were idle under that one.
+func (l *lineage) admitOwnership(previous engineabi.Ownership) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.provenance.FollowsOwner(getMark(previous)) {
+		l.inheritedID = previous.LineageID
+	}
+	return previous.LineageID == l.ownID || previous.LineageID == l.inheritedID
+}
+
+// publishOwnershipLocked requires commitMutex.
+func (d *Database) publishOwnershipLocked() {
+	if d.lineage == nil && !d.tracksSchema.Load() {
+		return
+	}
+	shared, mark := &d.state.Ownership, d.volume.GetLogMark()
+	shared.LSN, shared.Checksum, shared.Epoch = mark.LSN, mark.Checksum, mark.Epoch
+	if d.lineage != nil {
+		shared.LineageID = d.lineage.recordMark(mark)
+	}
+	if !d.tracksSchema.Load() || d.GetFailure() != nil {
+		return
+	}
+	var cookie [4]byte
+	if d.volume.PeekAt(cookie[:], btree.SchemaCookieOffset) && binary.BigEndian.Uint32(cookie[:]) != shared.SchemaCookie {
+		// After a failed read the hash matches no schema, so a reopen needs a higher cookie.
+		schema, _ := d.readSchema()
+		shared.SchemaCookie, shared.SchemaHash, shared.Encoding = binary.BigEndian.Uint32(cookie[:]), schema.Hash, max(schema.Encoding, shared.Encoding)
+	}
+}
+
+// trackSchema precedes the first use of d by a connection with reacquire=1.
+func (d *Database) trackSchema() error {
+	if d.isReader || d.tracksSchema.Load() {
+		return nil
+	}
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	schema, err := d.readSchema()
+	if err == nil {
+		shared := &d.state.Ownership
+		shared.SchemaCookie, shared.SchemaHash, shared.Encoding, shared.OriginHash = schema.Cookie, schema.Hash, schema.Encoding, d.volume.ComputeOriginHash()
+		d.tracksSchema.Store(true)
+		d.publishOwnershipLocked()
+	}
+	return err
+}
+
+// checkSameDatabase returns nil only if SQLite will notice each change of the schema since previous.
+func (d *Database) checkSameDatabase(previous engineabi.Ownership) error {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	current := d.state.Ownership
+	if d.volume.GetProvenance().IsReplacedSince(getMark(previous)) || current.OriginHash != previous.OriginHash ||
+		previous.Encoding != 0 && current.Encoding != previous.Encoding || current.SchemaCookie < previous.SchemaCookie ||
+		current.SchemaCookie == previous.SchemaCookie && current.SchemaHash != previous.SchemaHash && previous.SchemaCookie != 0 {
+		return errReplaced
+	}
+	return nil
+}
+
+// reopenFile serves an OpOpen with OpenAgain.
+func (s *Session) reopenFile(c Call) (*file, error) {
+	var previous engineabi.Ownership
+	c.Payload = c.Payload[copy(unsafe.Slice((*byte)(unsafe.Pointer(&previous)), unsafe.Sizeof(previous)), c.Payload):]
+	request := s.decodeOpenRequest(c)
+	if s.worker == nil {
+		request.manager = s.files.getValue(c.Handle).database.key.manager
+	}
+	request.Parameters.Del(takeoverParameter)
+	request.Parameters.Del(lockTimeoutParameter) // The default waits for the lease of an agent that has crashed.
+	if c.Argument&engineabi.OpenAfterFailure != 0 {
+		request.Parameters.Set(lockTimeoutParameter, "0")
+	}
+	database, err := processRegistry.acquireDatabase(s.getContext(), request)
+	switch {
+	case errors.Is(err, quorum.ErrNotFound):
+		return nil, request.recordError(errReplaced)
+	case errors.Is(err, quorum.ErrLocked) && !request.allowsReacquisition():
+		return nil, request.recordError(fmt.Errorf("%w: %w", errReopenRefused, err))
+	case err != nil:
+		return nil, request.recordError(err)
+	}
+	f, err := createFile(database, request, c.State)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case database.isReader:
+		err = f.resumeReader(previous)
+	case database.lineage != nil && database.lineage.admitOwnership(previous):
+	case request.allowsReacquisition():
+		err = database.checkSameDatabase(previous)
+	default:
+		err = errOtherOwner
+	}
+	if f.isCacheStale = true; err == nil && c.Argument&engineabi.OpenWithWAL != 0 {
+		err = f.resumeWAL(c.Offset)
+	}
+	if err != nil {
+		f.abortTransaction()
+		return nil, request.recordError(errors.Join(err, f.close()))
+	}
+	f.publishState(false)
+	return f, nil
+}
+
+func (f *file) resumeReader(previous engineabi.Ownership) error {
+	if err := f.advanceVolume(); err != nil {
+		return err
+	}
+	f.endRead()
+	if previous.OriginHash != 0 && previous.OriginHash != f.database.volume.ComputeOriginHash() {
+		return errReplaced
+	}
+	f.hasNewState, f.shownCookie, f.encoding, f.database.state.Ownership = true, previous.SchemaCookie, previous.Encoding, previous
+	return nil
+}
+
+// resumeWAL takes the shared lock that a connection keeps in WAL mode, and opens the WAL.
+func (f *file) resumeWAL(pageSize int64) error {
+	const pageSizeOffset, writeVersionOffset, walVersion = 16, 18, 2
+	f.claims.HeldLevel.Store(engineabi.SQLiteLockShared)
+	f.database.locks.Readers.AddHolder(f.state.Holder)
+	if err := f.openWAL(); err != nil {
+		return err
+	}
+	if f.claims.Level.Store(engineabi.SQLiteLockShared); f.database.isReader {
+		return nil
+	}
+	header := make([]byte, openHeaderSize)
+	if err := readPadded(f.database.volume, header, 0); err != nil && !isShortRead(err) {
+		return err
+	}
+	if header[writeVersionOffset] != walVersion || binary.BigEndian.Uint16(header[pageSizeOffset:]) != uint16(pageSize|pageSize>>16) {
+		return errWALEnded
+	}
+	return nil
+}

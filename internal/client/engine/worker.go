@@ -1,0 +1,203 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
+)
+
+// retentionPeriod is how long a running worker keeps a database after a close, so that a connection for each request needs no new lease.
+const retentionPeriod = time.Second
+
+var errSecondWriter = errors.New("another process has damaged the table of locks, and two connections are writing: close this one")
+
+// Worker is the Session of another process. It trusts nothing that this process can write; see validation.go.
+type Worker struct {
+	session Session
+	ctx     context.Context
+	manager *volume.Manager
+
+	mutex sync.Mutex
+	// closeTimes has a reference to each of its keys.
+	closeTimes map[*Database]time.Time
+	// takeoverKeys has the databases that the worker has opened with takeover=1.
+	takeoverKeys map[databaseKey]bool
+	// placeholders reserve the holders of aborted files, which the worker may still use for one lock operation.
+	placeholders []*file
+	releases     sync.WaitGroup
+}
+
+// NewWorker returns a worker with the configuration and the credentials that configPath has now. The end of ctx cancels its opens and its waits for locks.
+func NewWorker(ctx context.Context, configPath string) (*Worker, error) {
+	processRegistry.mutex.Lock()
+	defer processRegistry.mutex.Unlock()
+	manager, err := processRegistry.loadManagerLocked(configPath)
+	if err != nil {
+		return nil, err
+	}
+	w := &Worker{ctx: ctx, manager: manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
+	w.session.worker = w
+	return w, nil
+}
+
+// GetCache returns the block cache of all workers with the same configuration.
+func (w *Worker) GetCache() (*blockcache.Cache, error) { return w.manager.GetCache() }
+
+// GetLeaseDuration requires that an open has succeeded.
+func (w *Worker) GetLeaseDuration() time.Duration { return w.manager.GetLeaseDuration() }
+
+// GetErrorCode returns the result code of an I/O error of operation.
+func GetErrorCode(operation engineabi.Operation) int { return handlers[operation].errorCode }
+
+// ServeCall is Session.ServeCall for a message and a payload that the caller has copied. c.State and c.Queue are the worker's memory.
+// c.Handle is that of an open file, except for OpOpen. After an error, which reports an invalid call, the caller aborts all files.
+func (w *Worker) ServeCall(c Call) (Reply, error) {
+	if err := validateMessage(c); err != nil {
+		return Reply{}, err
+	}
+	if handlers[c.Operation].serveFile == nil {
+		return w.session.ServeCall(c), nil
+	}
+	f := w.session.files.getValue(c.Handle)
+	if c.Operation == engineabi.OpClose {
+		f.abortTransaction()
+		f.database.removeConnection(f)
+		w.removeFile(c.Handle, f.database)
+		return Reply{}, nil
+	}
+	if err := f.importCall(&c); err != nil {
+		return Reply{}, err
+	}
+	// A volume allows one transaction at a time, whatever the lock table says.
+	writer := &f.database.remoteWriter
+	if f.isWrite(c) && writer.Load() != f && !writer.CompareAndSwap(nil, f) {
+		f.failure = errSecondWriter
+		f.dropQueue()
+	}
+	reply := w.session.ServeCall(c)
+	if f.transaction == nil && (f.wal == nil || len(f.wal.framePages) == 0 && f.wal.stream == nil) {
+		writer.CompareAndSwap(f, nil)
+	}
+	f.exportState()
+	return reply, nil
+}
+
+func (f *file) isWrite(c Call) bool {
+	hasData := f.state.QueueSize > 0 || c.Operation == engineabi.OpWrite || c.Operation == engineabi.OpTruncate || c.Operation == engineabi.OpWriteWAL
+	return hasData && f.claims.Level.Load() != engineabi.SQLiteLockNone
+}
+
+func (w *Worker) removeFile(handle uint32, database *Database) {
+	w.session.files.removeValue(handle)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if _, isRetained := w.closeTimes[database]; isRetained {
+		_ = database.Release() // It is not the last reference.
+	}
+	if w.closeTimes[database] = time.Now(); database.isReader {
+		w.releaseDatabaseLocked(database)
+	}
+}
+
+func (w *Worker) releaseDatabaseLocked(database *Database) {
+	delete(w.closeTimes, database)
+	w.releases.Go(func() {
+		if err := database.Release(); err != nil {
+			_ = database.recordError(err) // The next open waits for a lease that was not released.
+		}
+	})
+}
+
+// ReleaseIdleDatabases drops the references that have outlasted their close by retentionPeriod. It does not block.
+func (w *Worker) ReleaseIdleDatabases() { w.releaseDatabases(retentionPeriod) }
+
+func (w *Worker) releaseDatabases(minAge time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for database, closeTime := range w.closeTimes {
+		if time.Since(closeTime) >= minAge {
+			w.releaseDatabaseLocked(database)
+		}
+	}
+}
+
+// AbortFile discards the transaction of a file without a running call, releases its locks, and closes it. The engine then no longer reads its FileState.
+func (w *Worker) AbortFile(handle uint32) {
+	f := w.session.files.getValue(handle)
+	placeholder := f.database.replaceConnection(f)
+	f.abortTransaction()
+	w.removeFile(handle, f.database)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.placeholders = append(w.placeholders, placeholder)
+}
+
+// ReleaseDatabases follows the abort of all files. It waits for the release of each lease that no other worker needs.
+func (w *Worker) ReleaseDatabases() {
+	w.releaseDatabases(0)
+	w.releases.Wait()
+}
+
+// Close follows ReleaseDatabases, once the process can no longer write to a lock table for this session.
+func (w *Worker) Close() {
+	for _, f := range w.placeholders {
+		f.abortTransaction()
+		f.database.removeConnection(f)
+	}
+	r := &processRegistry
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key := range w.takeoverKeys {
+		if r.takeoverCounts[key]--; r.takeoverCounts[key] == 0 {
+			delete(r.takeoverCounts, key)
+			r.lostDatabases.Delete(key)
+		}
+	}
+}
+
+// recordTakeover makes the agent remember a loss of the database for as long as any worker runs that has asked for it.
+func (w *Worker) recordTakeover(name string) {
+	processRegistry.mutex.Lock()
+	defer processRegistry.mutex.Unlock()
+	if key := (databaseKey{w.manager, name}); !w.takeoverKeys[key] {
+		w.takeoverKeys[key] = true
+		processRegistry.takeoverCounts[key]++
+	}
+}
+
+// HasRunningTransaction reports whether any connection of the worker is inside a transaction.
+func (w *Worker) HasRunningTransaction() bool {
+	for f := range w.session.files.listValues {
+		if f.hasRunningTransaction() {
+			return true
+		}
+	}
+	return false
+}
+
+// MaintainDatabases repairs the lock tables, and publishes the log records that no commit has followed. The agent calls it periodically.
+func MaintainDatabases() {
+	for _, d := range processRegistry.listDatabases() {
+		if !d.hasOpenEnded() || d.openError != nil {
+			continue
+		}
+		if d.repairLocks() {
+			GetLogger().Warn("released locks that no connection claims", "database", d.key.name)
+		}
+		if d.commitMutex.TryLock() {
+			d.publishOwnershipLocked()
+			d.commitMutex.Unlock()
+		}
+	}
+}
+
+// GetMemoryFile returns the memory file of an open file's database.
+func (w *Worker) GetMemoryFile(handle uint32) *os.File {
+	return w.session.files.getValue(handle).database.region.File
+}

@@ -1,0 +1,49 @@
+// The transport to the agent. engineabi/agent.go describes its packets and its shared memory.
+// A parameter called error has TEXT_CAPACITY bytes, and receives the cause of a failure.
+#ifndef PICKET_AGENT_H
+#define PICKET_AGENT_H
+
+#include "glue.h"
+
+#pragma GCC visibility push(hidden)
+
+// One connection's part of a session. Neither is ever freed, so a stale pointer stays harmless.
+struct picket_channel {
+    struct picket_session *session;
+    picket_channel_memory *memory;
+    char *database_memory; // NULL before the open, and MAP_FAILED after a failure.
+    bool is_used, is_waiting;
+    bool has_reported_end; // Of the session. A rollback must not replace that cause.
+};
+
+typedef struct picket_session {
+    struct picket_session *next;
+    const char *config_path;
+    int socket, notifier;
+    picket_session_memory *memory;
+    char *cache_memory;
+    picket_session_reply reply;
+    int user_count;    // The used channels, and the waits for locks.
+    int channel_count; // Those that have ever been used.
+    bool is_connected, has_thread;
+    picket_channel channels[MAX_CHANNEL_COUNT];
+} picket_session;
+
+// agent_start.c
+int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count);
+bool picket_connect_agent(picket_session *session, char *error);
+
+// agent_session.c
+picket_channel *picket_open_channel(const char *config_path, char *error);
+bool picket_map_database(picket_channel *channel, picket_shared_memory *memory);
+void picket_close_channel(picket_channel *channel);
+bool picket_set_waiting(picket_channel *channel, bool is_waiting);
+bool picket_poll_closure(picket_session *session, int milliseconds);
+
+// agent_call.c
+void picket_start_agent_request(picket_channel *channel, picket_request *request);
+void picket_finish_agent_request(picket_channel *channel, picket_request *request);
+
+#pragma GCC visibility pop
+
+#endif

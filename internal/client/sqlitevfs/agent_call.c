@@ -1,0 +1,117 @@
+// Carries a request to the agent through the memory of a channel.
+#include <errno.h>
+#include <linux/futex.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/param.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+#include "agent.h"
+
+enum { POLL_MILLISECONDS = 50 };
+
+static int get_request_index(int operation) {
+    return operation == OP_REPORT_SCAN     ? SCAN_REQUEST_INDEX
+           : operation == OP_WAIT_FOR_LOCK ? WAIT_REQUEST_INDEX
+                                           : CALL_REQUEST_INDEX;
+}
+
+static bool is_read(int operation) { return operation == OP_READ || operation == OP_READ_WAL; }
+
+static void fail_request(picket_channel *channel, picket_request *request, const char *cause) {
+    int code = channel->session->memory->state.error_codes[request->message.operation];
+    request->code = (code & 0xff) == ABI_IOERR ? code : ABI_IOERR;
+    request->log_size = channel->has_reported_end ? 0 : sprintf(request->log, "%s", cause) + 1;
+    request->state = REQUEST_COMPLETE;
+    if (get_request_index(request->message.operation) == CALL_REQUEST_INDEX) {
+        channel->memory->file.needs_engine = true;
+        channel->has_reported_end = LOAD(channel->session->memory->state.status) < SESSION_DRAINING;
+    }
+}
+
+void picket_start_agent_request(picket_channel *channel, picket_request *request) {
+    picket_session *session = channel->session;
+    picket_session_state *state = &session->memory->state;
+    int operation = request->message.operation, index = get_request_index(operation);
+    size_t size = request->message.payload_size;
+    if (size > sizeof channel->memory->payload) {
+        return fail_request(channel, request,
+                            "share=host limits a read, a write or a URI to 64 KiB");
+    }
+    if (LOAD(state->status) < SESSION_DRAINING) {
+        return fail_request(channel, request,
+                            "the session with the agent has ended, because either process has "
+                            "stopped: repeat the transaction");
+    }
+    if (size > 0 && !is_read(operation)) {
+        memcpy(index == SCAN_REQUEST_INDEX ? channel->memory->scan_payload
+                                           : channel->memory->payload,
+               request->payload, size);
+    }
+    picket_agent_request *shared = &channel->memory->requests[index];
+    shared->message = request->message;
+    shared->state = AGENT_REQUEST_PENDING;
+    request->state = REQUEST_PENDING;
+    uint32_t number = 1 + (channel - session->channels) * REQUESTS_PER_CHANNEL + index, next = 0;
+    do {
+        shared->next = next;
+    } while (!COMPARE_AND_SWAP(state->newest_request, &next, number));
+    if (next == 0) { // The first request notifies for all.
+        syscall(SYS_write, session->notifier, &(uint64_t){1}, sizeof(uint64_t));
+    }
+}
+
+// Counts timeouts instead of time, so that a pause of this process is not taken for the agent's.
+static bool wait_for_agent(picket_session *session, uint32_t *word) {
+    picket_session_state *state = &session->memory->state;
+    uint32_t heartbeat_count = 0;
+    COMPARE_AND_SWAP(*word, &(uint32_t){AGENT_REQUEST_PENDING}, AGENT_REQUEST_AWAITED);
+    for (int silent_milliseconds = 0; LOAD(*word) != AGENT_REQUEST_COMPLETE;) {
+        struct timespec deadline; // It is absolute, because signals may arrive more often.
+        clock_gettime(CLOCK_MONOTONIC, &deadline);
+        deadline.tv_nsec += POLL_MILLISECONDS * 1000000;
+        deadline = (struct timespec){deadline.tv_sec + deadline.tv_nsec / 1000000000,
+                                     deadline.tv_nsec % 1000000000};
+        while (syscall(SYS_futex, word, FUTEX_WAIT_BITSET, AGENT_REQUEST_AWAITED, &deadline, NULL,
+                       FUTEX_BITSET_MATCH_ANY) != 0 &&
+               errno == EINTR) {
+        }
+        if (LOAD(*word) == AGENT_REQUEST_COMPLETE) {
+            break;
+        }
+        uint32_t count = LOAD(state->agent_heartbeat_count);
+        silent_milliseconds =
+            count != heartbeat_count ? 0 : silent_milliseconds + POLL_MILLISECONDS;
+        heartbeat_count = count;
+        if (picket_poll_closure(session, 0) ||
+            silent_milliseconds >= AGENT_TIMEOUT_SECONDS * 1000) {
+            STORE(state->status, SESSION_CLOSED);
+            return LOAD(*word) == AGENT_REQUEST_COMPLETE;
+        }
+        // The thread that was to notify may have been cancelled, or the queue overwritten.
+        syscall(SYS_write, session->notifier, &(uint64_t){1}, sizeof(uint64_t));
+    }
+    return true;
+}
+
+void picket_finish_agent_request(picket_channel *channel, picket_request *request) {
+    int operation = request->message.operation;
+    picket_agent_request *shared = &channel->memory->requests[get_request_index(operation)];
+    if (request->state == REQUEST_COMPLETE) {
+        return;
+    }
+    if (!wait_for_agent(channel->session, &shared->state)) {
+        return fail_request(channel, request,
+                            "the session with the agent has ended during a call: if that was a "
+                            "commit, its outcome is unknown");
+    }
+    request->code = shared->code;
+    request->message.result = shared->message.result;
+    request->log_size = MIN((uint32_t)shared->log_size, TEXT_CAPACITY);
+    memcpy(request->log, channel->memory->log, request->log_size);
+    if (is_read(operation) || operation == OP_RUN_PRAGMA) {
+        memcpy((void *)request->payload, channel->memory->payload, request->message.payload_size);
+    }
+}

@@ -1,0 +1,225 @@
+// The sessions of this process with the agent, one for each configuration, and their channels.
+#define _GNU_SOURCE
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/param.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "agent.h"
+#include "register.h"
+
+enum { EXIT_TIMEOUT_MILLISECONDS = 10000 };
+
+__typeof__(pthread_create) *picket_create_thread = pthread_create;
+
+static picket_session *sessions;
+// The first is held while a thread waits for the agent. The second guards all sessions.
+static pthread_mutex_t connect_mutex, mutex;
+
+// Inherited files and stale pointers can still access the used channels. They find SESSION_CLOSED.
+static void disconnect_session(picket_session *session) {
+    session->is_connected = false;
+    char *cache = __atomic_exchange_n(&session->cache_memory, NULL, __ATOMIC_SEQ_CST);
+    if (cache != NULL) {
+        munmap(cache, session->reply.cache_size);
+    }
+    int socket = __atomic_exchange_n(&session->socket, -1, __ATOMIC_SEQ_CST);
+    if (socket < 0) {
+        return;
+    }
+    if (session->memory != NULL) {
+        char *memory = (char *)session->memory;
+        size_t size = roundup((char *)&session->memory->channels[session->channel_count] - memory,
+                              getpagesize());
+        mmap(memory, size, PROT_READ | PROT_WRITE,
+             MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+        munmap(memory + size, roundup(sizeof *session->memory, getpagesize()) - size);
+    }
+    close(socket);
+    close(session->notifier);
+}
+
+// A child must not write to its parent's memory, nor hide the parent's end by keeping the socket.
+static void disconnect_child(void) {
+    connect_mutex = mutex = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
+    for (; sessions != NULL; sessions = sessions->next) {
+        disconnect_session(sessions);
+    }
+}
+
+__attribute__((constructor)) static void register_fork_handler(void) {
+    pthread_atfork(NULL, NULL, disconnect_child);
+}
+
+// Reports whether the agent has closed the session or has ended, and waits for milliseconds at
+// most.
+bool picket_poll_closure(picket_session *session, int milliseconds) {
+    if (poll(&(struct pollfd){session->socket, POLLRDHUP}, 1, milliseconds) > 0) {
+        STORE(session->memory->state.status, SESSION_CLOSED);
+    }
+    return LOAD(session->memory->state.status) == SESSION_CLOSED;
+}
+
+// As without an agent, another server finds the leases released after the exit. A signal handler
+// can call exit while its thread holds the mutex. The agent then sees the end of the process.
+__attribute__((destructor)) static void close_sessions(void) {
+    if (pthread_mutex_trylock(&mutex) != 0) {
+        return;
+    }
+    for (picket_session *session = sessions; session != NULL; session = session->next) {
+        if (session->is_connected && LOAD(session->memory->state.status) > SESSION_REVOKED) {
+            STORE(session->memory->state.status, SESSION_REVOKED);
+            shutdown(session->socket, SHUT_WR);
+            picket_poll_closure(session, EXIT_TIMEOUT_MILLISECONDS);
+        }
+    }
+    pthread_mutex_unlock(&mutex);
+}
+
+static void collect_session_locked(picket_session *session) {
+    if (session->is_connected && session->user_count == 0 && !session->has_thread &&
+        (picket_poll_closure(session, 0) ||
+         LOAD(session->memory->state.status) != SESSION_ACTIVE)) {
+        disconnect_session(session);
+    }
+}
+
+// The thread ends with the last connection, so that it keeps no process from exiting.
+static void *send_heartbeats(void *argument) {
+    picket_session *session = argument;
+    for (bool is_needed = true; is_needed;) {
+        __atomic_fetch_add(&session->memory->state.worker_heartbeat_count, 1, __ATOMIC_RELAXED);
+        bool is_closed = picket_poll_closure(session, HEARTBEAT_MILLISECONDS);
+        pthread_mutex_lock(&mutex);
+        is_needed = session->has_thread = !is_closed && session->user_count > 0;
+        collect_session_locked(session);
+        pthread_mutex_unlock(&mutex);
+    }
+    return NULL;
+}
+
+static bool start_heartbeats(picket_session *session) {
+    sigset_t all_signals, host_mask;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &host_mask);
+    pthread_t thread;
+    int code = picket_create_thread(&thread, NULL, send_heartbeats, session);
+    pthread_sigmask(SIG_SETMASK, &host_mask, NULL);
+    return code == 0 && pthread_detach(thread) == 0;
+}
+
+static picket_channel *allocate_channel_locked(picket_session *session, char *error) {
+    int index = 0;
+    while (index < session->channel_count &&
+           (session->channels[index].is_used || session->channels[index].is_waiting)) {
+        index++;
+    }
+    if (index == MAX_CHANNEL_COUNT) {
+        sprintf(error, "the process has %d connections with share=host, which is the limit", index);
+        return NULL;
+    }
+    if (!session->has_thread && !(session->has_thread = start_heartbeats(session))) {
+        sprintf(error, "cannot create a thread: raise RLIMIT_NPROC (ulimit -u)");
+        return NULL;
+    }
+    session->user_count++;
+    session->channel_count = MAX(session->channel_count, index + 1);
+    session->channels[index] =
+        (picket_channel){session, &session->memory->channels[index], .is_used = true};
+    return &session->channels[index];
+}
+
+// Releases the mutex meanwhile. The session joins the list first, for disconnect_child.
+static picket_session *connect_session_locked(const char *config_path, char *error) {
+    picket_session *session = sessions;
+    if (session == NULL || session->is_connected || session->channel_count > 0) {
+        if ((session = calloc(1, sizeof *session)) == NULL) {
+            sprintf(error, "out of memory");
+            return NULL;
+        }
+        session->next = sessions;
+    }
+    session->config_path = config_path;
+    session->socket = session->notifier = -1;
+    session->memory = NULL;
+    STORE(sessions, session);
+    pthread_mutex_unlock(&mutex);
+    bool is_connected = picket_connect_agent(session, error);
+    pthread_mutex_lock(&mutex);
+    if (!(session->is_connected = is_connected)) {
+        disconnect_session(session);
+    }
+    return is_connected ? session : NULL;
+}
+
+// config_path is a result of picket_find_shared_config. Returns NULL after a failure.
+picket_channel *picket_open_channel(const char *config_path, char *error) {
+    pthread_mutex_lock(&connect_mutex);
+    pthread_mutex_lock(&mutex);
+    picket_session *session = sessions;
+    for (; session != NULL; session = session->next) {
+        collect_session_locked(session);
+        if (session->is_connected && session->config_path == config_path &&
+            LOAD(session->memory->state.status) == SESSION_ACTIVE) {
+            break;
+        }
+    }
+    session = session != NULL ? session : connect_session_locked(config_path, error);
+    picket_channel *channel = session != NULL ? allocate_channel_locked(session, error) : NULL;
+    pthread_mutex_unlock(&mutex);
+    pthread_mutex_unlock(&connect_mutex);
+    return channel;
+}
+
+// Follows a successful OP_OPEN, so the socket has its packet, perhaps after those of other threads.
+bool picket_map_database(picket_channel *channel, picket_shared_memory *memory) {
+    picket_session *session = channel->session;
+    pthread_mutex_lock(&mutex);
+    while (channel->database_memory == NULL) {
+        uint32_t index = channel - session->channels;
+        int descriptor = -1;
+        picket_receive_packet(session->socket, &index, sizeof index, &descriptor, 1);
+        session->channels[index].database_memory =
+            mmap(NULL, DATABASE_MEMORY_SIZE, PROT_READ, MAP_SHARED, descriptor, 0);
+        close(descriptor);
+    }
+    pthread_mutex_unlock(&mutex);
+    if (channel->database_memory == MAP_FAILED) {
+        return false;
+    }
+    *memory =
+        (picket_shared_memory){&channel->memory->file, (void *)channel->database_memory,
+                               (void *)(channel->database_memory + LOCK_TABLE_OFFSET),
+                               (void *)(session->cache_memory + session->reply.cache_index_offset)};
+    return mprotect(memory->locks, DATABASE_MEMORY_SIZE - LOCK_TABLE_OFFSET,
+                    PROT_READ | PROT_WRITE) == 0;
+}
+
+void picket_close_channel(picket_channel *channel) {
+    if (channel->database_memory != NULL && channel->database_memory != MAP_FAILED) {
+        munmap(channel->database_memory, DATABASE_MEMORY_SIZE);
+    }
+    pthread_mutex_lock(&mutex);
+    channel->is_used = false;
+    channel->session->user_count--;
+    collect_session_locked(channel->session);
+    pthread_mutex_unlock(&mutex);
+}
+
+// Encloses OP_WAIT_FOR_LOCK, whose connection another thread may close. Returns false if the
+// channel cannot take that request.
+bool picket_set_waiting(picket_channel *channel, bool is_waiting) {
+    pthread_mutex_lock(&mutex);
+    bool is_changed = channel->session->is_connected && channel->is_waiting != is_waiting;
+    if (is_changed) {
+        channel->is_waiting = is_waiting;
+        channel->session->user_count += is_waiting ? 1 : -1;
+    }
+    pthread_mutex_unlock(&mutex);
+    return is_changed;
+}

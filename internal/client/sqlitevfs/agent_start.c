@@ -1,0 +1,186 @@
+// Connects a session to the agent, and runs `picket agent --detach` if none is listening.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <spawn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "agent.h"
+#include "register.h"
+
+enum { MAX_ATTEMPT_COUNT = 5, MAX_DESCRIPTOR_COUNT = 3 };
+typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
+
+#define FAIL(...) (snprintf(error, TEXT_CAPACITY, __VA_ARGS__), ATTEMPT_FAILED)
+
+const char *picket_library_path;
+
+// Returns the size of the packet, or -1. It stores the descriptors only if there are count of them.
+int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count) {
+    _Alignas(struct cmsghdr) char control[CMSG_SPACE(MAX_DESCRIPTOR_COUNT * sizeof(int))];
+    struct msghdr message = {NULL, 0, &(struct iovec){data, capacity}, 1, control, sizeof control};
+    int size = TEMP_FAILURE_RETRY(recvmsg(socket, &message, MSG_CMSG_CLOEXEC));
+    struct cmsghdr *header = size > 0 ? CMSG_FIRSTHDR(&message) : NULL;
+    int received_count = header != NULL ? (header->cmsg_len - CMSG_LEN(0)) / sizeof(int) : 0;
+    for (int index = 0; index < received_count; index++) {
+        if (received_count == count) {
+            descriptors[index] = ((int *)CMSG_DATA(header))[index];
+        } else {
+            close(((int *)CMSG_DATA(header))[index]);
+        }
+    }
+    if (size > 0 && (message.msg_flags & MSG_CTRUNC)) {
+        errno = EMFILE;
+        return -1;
+    }
+    return size;
+}
+
+// Tries the library's directory, the bin beside that, and PATH. Returns an errno.
+static int spawn_program(pid_t *process_id, int output) {
+    static char *const arguments[] = {"picket", "agent", "--detach", NULL};
+    static const char *const relative_paths[] = {"picket", "../bin/picket"};
+    posix_spawn_file_actions_t actions;
+    posix_spawn_file_actions_init(&actions);
+    posix_spawn_file_actions_adddup2(&actions, output, STDERR_FILENO);
+    posix_spawnattr_t attributes; // Its signal mask is empty.
+    posix_spawnattr_init(&attributes);
+    posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+    int code = ENOENT;
+    const char *library = picket_library_path;
+    for (int index = 0; library != NULL && index < 2 && code != 0; index++) {
+        char *path;
+        if (asprintf(&path, "%.*s/%s", (int)(strrchr(library, '/') - library), library,
+                     relative_paths[index]) >= 0) {
+            code = posix_spawn(process_id, path, &actions, &attributes, arguments, environ);
+            free(path);
+        }
+    }
+    if (code != 0) {
+        code = posix_spawnp(process_id, "picket", &actions, &attributes, arguments, environ);
+    }
+    posix_spawn_file_actions_destroy(&actions);
+    return code;
+}
+
+// The host may take the exit status, so only the program's output shows a failure.
+static bool start_agent(char *error) {
+    int output[2];
+    if (pipe2(output, O_CLOEXEC | O_NONBLOCK) != 0) {
+        return FAIL("start the agent: %m");
+    }
+    pid_t process_id;
+    int size, code = spawn_program(&process_id, output[1]);
+    if ((errno = code) != 0) {
+        size = snprintf(error, TEXT_CAPACITY,
+                        "share=host needs the program picket beside the extension or in PATH: %m");
+    } else {
+        TEMP_FAILURE_RETRY(waitpid(process_id, NULL, 0));
+        size = read(output[0], error, TEXT_CAPACITY);
+        error[size > 0 ? size - 1 : 0] = '\0';
+    }
+    close(output[0]);
+    close(output[1]);
+    return size <= 0;
+}
+
+static attempt_result map_session(picket_session *session, const int *descriptors, char *error) {
+    size_t cache_size = session->reply.cache_size;
+    session->notifier = descriptors[1];
+    char *cache = mmap(NULL, cache_size, PROT_READ, MAP_SHARED, descriptors[2], 0);
+    void *memory =
+        mmap(NULL, sizeof *session->memory, PROT_READ | PROT_WRITE, MAP_SHARED, descriptors[0], 0);
+    session->cache_memory = cache != MAP_FAILED ? cache : NULL;
+    session->memory = memory != MAP_FAILED ? memory : NULL;
+    close(descriptors[0]);
+    close(descriptors[2]);
+    if (cache == MAP_FAILED || memory == MAP_FAILED) {
+        return FAIL("cannot map %zu MiB of the agent's memory: raise RLIMIT_AS (ulimit -v)",
+                    (cache_size + sizeof *session->memory) >> 20);
+    }
+    madvise(cache, cache_size, MADV_DONTDUMP); // A core dump would commit every page.
+    madvise(memory, sizeof *session->memory, MADV_DONTDUMP);
+    size_t offset =
+        ((picket_cache_index *)(cache + session->reply.cache_index_offset))->priority_offset;
+    return mprotect(cache + offset, cache_size - offset, PROT_READ | PROT_WRITE) == 0
+               ? ATTEMPT_SUCCEEDED
+               : FAIL("map the agent's cache: %m");
+}
+
+static attempt_result request_session(picket_session *session, const struct sockaddr_un *address,
+                                      char *error) {
+    struct stat config;
+    if (stat(session->config_path, &config) != 0) {
+        return FAIL("load %s: %m", session->config_path);
+    }
+    struct timeval timeout = {AGENT_TIMEOUT_SECONDS};
+    struct ucred peer;
+    int descriptor = session->socket = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+    if (descriptor < 0 ||
+        setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout) != 0 ||
+        connect(descriptor, (const struct sockaddr *)address, sizeof *address) != 0 ||
+        getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) != 0) {
+        return errno == ENOENT || errno == ECONNREFUSED
+                   ? AGENT_ABSENT
+                   : FAIL("connect to the agent at %s: %m", address->sun_path);
+    }
+    if (peer.uid != geteuid()) {
+        return FAIL("the agent at %s has user ID %u, expected %u", address->sun_path, peer.uid,
+                    geteuid());
+    }
+    picket_session_request request = {AGENT_VERSION, config.st_dev, config.st_ino};
+    struct iovec parts[] = {{&request, sizeof request},
+                            {(char *)session->config_path, strlen(session->config_path)}};
+    int descriptors[MAX_DESCRIPTOR_COUNT] = {-1};
+    int size = sendmsg(descriptor, &(struct msghdr){NULL, 0, parts, 2}, MSG_NOSIGNAL);
+    if (size > 0) {
+        size = picket_receive_packet(descriptor, error, TEXT_CAPACITY - 1, descriptors,
+                                     MAX_DESCRIPTOR_COUNT);
+    }
+    if (size <= 0) {
+        return size == 0 || errno == ECONNRESET || errno == EPIPE
+                   ? AGENT_ABSENT
+                   : FAIL("no answer from the agent at %s: %m", address->sun_path);
+    }
+    error[size] = '\0';
+    memcpy(&session->reply, error, sizeof session->reply);
+    return descriptors[0] < 0 ? ATTEMPT_FAILED : map_session(session, descriptors, error);
+}
+
+// After a failure too, the caller frees the descriptors and the mappings of session.
+bool picket_connect_agent(picket_session *session, char *error) {
+    struct sockaddr_un address = {AF_UNIX};
+    const char *directory = getenv("PICKET_AGENT_DIRECTORY");
+    const int max_size = sizeof address.sun_path - sizeof "/agent.socket";
+    if (directory == NULL || directory[0] == '\0') {
+        sprintf(address.sun_path, "/dev/shm/picket-%u/agent.socket", geteuid());
+    } else if (directory[0] == '/' && strlen(directory) <= max_size) {
+        sprintf(address.sun_path, "%s/agent.socket", directory);
+    } else {
+        return FAIL(
+            "PICKET_AGENT_DIRECTORY is \"%.200s\", expected an absolute path of at most %d bytes",
+            directory, max_size);
+    }
+    for (int attempt = 1;; attempt++) {
+        attempt_result result = request_session(session, &address, error);
+        if (result != AGENT_ABSENT) {
+            return result;
+        }
+        close(__atomic_exchange_n(&session->socket, -1, __ATOMIC_SEQ_CST));
+        if (attempt == MAX_ATTEMPT_COUNT) {
+            return FAIL("the agent exits at once: see the agent.log beside %s", address.sun_path);
+        }
+        if (!start_agent(error)) {
+            return false;
+        }
+    }
+}

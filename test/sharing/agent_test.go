@@ -1,0 +1,114 @@
+package sharing_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+func TestSimultaneousWorkersStartOneAgent(t *testing.T) {
+	t.Parallel()
+	const workerCount = 50
+	host := harness.StartCluster(t).NewHost()
+	workers := make([]*harness.Client, workerCount)
+	for index := range workers {
+		workers[index] = host.StartClient(harness.Extension, "orders?share=host&lock_timeout=0")
+	}
+	var group sync.WaitGroup
+	for index, worker := range workers {
+		group.Go(func() {
+			_, err := worker.Execute("PRAGMA busy_timeout=60000", "CREATE TABLE IF NOT EXISTS item(id)", insertItem(index))
+			assert.NoError(t, err)
+		})
+	}
+	group.Wait()
+	workers[0].ExpectOutput("SELECT count(*) FROM item", fmt.Sprint(workerCount))
+}
+
+func TestOwnershipThroughTheAgent(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	clientConfig, err := config.LoadClient(cluster.ClientConfigPath)
+	require.NoError(t, err)
+	clientConfig.Share = config.ShareHost
+	configPath := filepath.Join(cluster.Directory, "shared.json")
+	require.NoError(t, config.Save(configPath, clientConfig))
+	first, second := cluster.NewHost(), cluster.NewHost()
+	web := first.StartClient(harness.Driver, "orders?takeover=1&owner_address=first:80&lock_timeout=0&config="+configPath)
+	job := first.StartClient(harness.Extension, "orders?share=host")
+	web.MustExecute("CREATE TABLE item(id)", insertItem(1))
+	job.MustExecute(insertItem(2), "CREATE TABLE large AS SELECT randomblob(8000000) AS content", "UPDATE large SET content = zeroblob(8000000)")
+	job.MustExecute("PRAGMA picket_drop_cache")
+	web.ExpectOutput("SELECT content = zeroblob(8000000) FROM large", "1")
+	require.Contains(t, job.MustExecute("PRAGMA picket_metrics"), "commits_total 5")
+	owner, err := picket.GetOwner(t.Context(), "orders?share=host&config="+configPath)
+	require.NoError(t, err)
+	require.Equal(t, picket.Owner{Address: "first:80", Host: owner.Host, ProcessID: first.FindAgent()}, *owner)
+	expectError(t, first.StartClient(harness.Extension, "orders?share=process&lock_timeout=0&config="+configPath), sqlclient.CodeBusy, "first:80", selectItems)
+	expectError(t, second.StartClient(harness.Driver, "orders?share=host&lock_timeout=0"), sqlclient.CodeBusy, "first:80", selectItems)
+
+	successor := second.StartClient(harness.Extension, "orders?share=host&takeover=1")
+	successor.ExpectOutput(selectItems, "1,2")
+	expectError(t, web, sqlclient.CodeIOError, "handed over", selectItems)
+	web.MustClose()
+	expectError(t, web, sqlclient.CodeBusy, "", selectItems)
+	successor.MustClose()
+	cluster.StartClient(harness.Driver, "orders?lock_timeout=60s").ExpectOutput(selectItems, "1,2")
+}
+
+func TestOtherCredentialsReachNoSharedDatabase(t *testing.T) {
+	t.Parallel()
+	cluster, foreignCluster := harness.StartCluster(t), harness.StartCluster(t)
+	host, configPath := cluster.NewHost(), filepath.Join(t.TempDir(), "client.json")
+	for _, current := range []*harness.Cluster{cluster, foreignCluster} {
+		clientConfig, err := config.LoadClient(current.ClientConfigPath)
+		require.NoError(t, err)
+		require.NoError(t, config.Save(configPath, clientConfig))
+		host.StartClient(harness.Extension, "orders?share=host&config="+configPath).MustExecute("CREATE TABLE item(id)")
+	}
+}
+
+func TestOpenExplainsWhyNoAgentStarts(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	expectRefusal := func(host *harness.Host, clientInterface harness.Interface, share, expectedText string, environment ...string) {
+		t.Helper()
+		host.Environment = append(host.Environment, environment...)
+		expectError(t, host.StartClient(clientInterface, "orders?share="+share), sqlclient.CodeCantOpen, expectedText, selectItems)
+	}
+	expectRefusal(cluster.NewHost(), harness.Driver, "host", "needs the program picket", "PATH="+t.TempDir())
+	expectRefusal(cluster.NewHost(), harness.Extension, "host", "expected an absolute path", "PICKET_AGENT_DIRECTORY=relative")
+	expectRefusal(cluster.NewHost(), harness.Extension, "host", "at most 94 bytes", "PICKET_AGENT_DIRECTORY="+t.TempDir()+strings.Repeat("/a", 50))
+	expectRefusal(cluster.NewHost(), harness.Extension, "server", "expected host or process")
+	expectRefusal(cluster.NewHost(), harness.Extension, "host&config=missing.json", "no such file")
+	for _, hasAgent := range []bool{false, true} {
+		host := cluster.NewHost()
+		if hasAgent {
+			host.StartClient(harness.Extension, "orders?share=host").MustExecute("SELECT 1")
+		}
+		require.NoError(t, os.Chmod(host.AgentDirectory, 0o770))
+		expectRefusal(host, harness.Extension, "host", "is unsafe")
+	}
+}
+
+func TestAgentExitsWithoutWorkers(t *testing.T) {
+	t.Parallel()
+	host := harness.StartCluster(t).NewHost()
+	harness.MustRunCommand(t, host.NewCommand(harness.BuildPicket(t), "agent", "--detach", "--idle-timeout", "2s"))
+	worker := host.StartClient(harness.Extension, "orders?share=host")
+	worker.MustExecute("CREATE TABLE item(id)")
+	require.NotZero(t, host.FindAgent())
+	worker.Kill()
+	host.WaitForAgentExit()
+}
