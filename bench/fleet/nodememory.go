@@ -33,7 +33,7 @@ type nodeMemory struct {
 func addNodeMemoryFlags(flags *pflag.FlagSet) *nodeMemory {
 	m := &nodeMemory{}
 	flags.Float64Var(&m.writeBufferMiB, "write-buffer-mib", 0, "write_buffer_mib of each node of fleet run (default Picket's)")
-	flags.Float64Var(&m.pageCachePercent, "page-cache-percent", 0, "keep at most this `percentage` of each node's shard files in the page cache during fleet run (default all)")
+	flags.Float64Var(&m.pageCachePercent, "page-cache-percent", 0, "keep at most this `percentage` of each node's shard files in its read cache and the page cache together during fleet run (default all)")
 	return m
 }
 
@@ -70,37 +70,48 @@ func (m *nodeMemory) restartWithWriteBuffer(ctx context.Context, b *build, c *cl
 	return b.runClusterCommand(ctx, c, "up", "--detach")
 }
 
-// limitPageCache evicts a node's shard files in turn until ctx ends. Unlike a cgroup, it needs
-// no privileges and does not count the heap. It also evicts hot pages, which the kernel would keep.
+// limitPageCache sizes a node's read cache, and evicts its shard files in turn, until ctx ends. Unlike a cgroup,
+// it needs no privileges and does not count the heap. It also evicts hot pages, which the kernel would keep.
 func (m *nodeMemory) limitPageCache(ctx context.Context, configPath string) error {
 	node, err := config.Load[config.Node](configPath)
 	if err != nil {
 		return err
 	}
+	readCache := readCacheLimiter{configPath: configPath, metricsAddress: node.MetricsAddress}
+	getMaxSize := func(fileSize float64) (float64, error) {
+		maxSize := fileSize * m.pageCachePercent / 100
+		readCacheSize, err := readCache.applyLimit(ctx, maxSize)
+		return evictionGoal*maxSize - readCacheSize, err
+	}
 	for lastEvicted := ""; err == nil && clock.Sleep(ctx, evictionInterval) == nil; {
-		lastEvicted, err = evictFiles(filepath.Join(node.DataDirectory, "shards", "files"), lastEvicted, evictionGoal*m.pageCachePercent/100)
+		lastEvicted, err = evictFiles(filepath.Join(node.DataDirectory, "shards", "files"), lastEvicted, getMaxSize)
 	}
 	return err
 }
 
-// evictFiles evicts the files that follow lastEvicted, until at most maxShare of the directory is cached. It returns the last one.
-func evictFiles(directory, lastEvicted string, maxShare float64) (string, error) {
+// evictFiles evicts the files that follow lastEvicted, until the page cache has at most the bytes that
+// getMaxSize returns for the size of the directory. It returns the last one.
+func evictFiles(directory, lastEvicted string, getMaxSize func(fileSize float64) (float64, error)) (string, error) {
 	paths, err := filepath.Glob(filepath.Join(directory, "*"))
 	nextIndex, _ := slices.BinarySearch(paths, lastEvicted+"\x00")
 	paths = slices.Concat(paths[nextIndex:], paths[:nextIndex])
-	cachedSizes, excessSize := make([]float64, len(paths)), 0.0
+	cachedSizes := make([]float64, len(paths))
+	var cachedSize, fileSize, maxSize float64
 	for index := 0; index < len(paths) && err == nil; index++ {
 		err = useDescriptor(paths[index], func(descriptor int) error {
 			var status unix.Stat_t
 			var cache unix.Cachestat_t
 			err := errors.Join(unix.Fstat(descriptor, &status), unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &cache, 0))
 			cachedSizes[index] = float64(cache.Cache) * float64(os.Getpagesize())
-			excessSize += cachedSizes[index] - maxShare*float64(status.Size)
+			cachedSize, fileSize = cachedSize+cachedSizes[index], fileSize+float64(status.Size)
 			return err
 		})
 	}
-	for index := 0; index < len(paths) && err == nil && excessSize > 0; index++ {
-		lastEvicted, excessSize = paths[index], excessSize-cachedSizes[index]
+	if err == nil {
+		maxSize, err = getMaxSize(fileSize)
+	}
+	for index := 0; index < len(paths) && err == nil && cachedSize > maxSize; index++ {
+		lastEvicted, cachedSize = paths[index], cachedSize-cachedSizes[index]
 		// Every read uses the header in the first page.
 		err = useDescriptor(lastEvicted, func(descriptor int) error {
 			return unix.Fadvise(descriptor, int64(os.Getpagesize()), 0, unix.FADV_DONTNEED)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,49 +10,63 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-type classResponder struct {
-	class      transport.TrafficClass
-	isAnswered bool
+type reactorResponder struct {
+	transport.Responder
+	reactor            transport.Reactor
+	hasBlocks, wasSent bool
 }
 
-func (r *classResponder) QueueReply(*wire.Reply)                  { r.isAnswered = true }
-func (*classResponder) FlushReplies()                             {}
-func (*classResponder) IsAbandoned() bool                         { return false }
-func (r *classResponder) GetTrafficClass() transport.TrafficClass { return r.class }
+func (r *reactorResponder) QueueReply(reply *wire.Reply)                         { r.hasBlocks = reply.GetError() == nil }
+func (r *reactorResponder) FlushReplies()                                        { r.wasSent = r.hasBlocks }
+func (*reactorResponder) IsAbandoned() bool                                      { return false }
+func (r *reactorResponder) GetReactor(transport.ReactorOpener) transport.Reactor { return r.reactor }
 
-func TestOnlyTheReadClassBatchesPointReads(t *testing.T) {
+func TestStalledReadDelaysNoOtherRequestOfItsPoller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		shards, err := shardstore.Open(memdisk.New(memdisk.Options{}), "shards", shardstore.Options{
-			Layout: placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 16},
-		})
+		fileSystem, layout := memdisk.New(memdisk.Options{}), placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 16}
+		shards, err := shardstore.Open(fileSystem, "shards", shardstore.Options{Layout: layout, BulkBlockCount: 1})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, shards.Close()) }()
+		history := shardtest.NewHistory(shardstore.Key{Name: "orders"}, layout, 1)
+		history.Commit(4)
+		require.NoError(t, history.WriteBatch(shards, 0))
 		locks, err := logstore.Open(memdisk.New(memdisk.Options{}), "locks", logstore.Options{})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, locks.Close()) }()
 		n := &Node{ctx: t.Context(), locks: locks, shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
+		n.admission.MaxWait, n.admission.StartGoroutine = time.Minute, n.startTask
 		n.isRegistered.Store(true)
-		startMiss := func(class transport.TrafficClass) *classResponder {
-			responder := &classResponder{class: class}
-			n.startBlockRead(&call{node: n, responder: responder}, &wire.ReadBlocks{Route: wire.Route{Name: "orders"}, BlockCount: 1, MinVersion: 1})
+		reactor := n.OpenReactor(func() {})
+		startRead := func(reactor transport.Reactor, block uint64) *reactorResponder {
+			responder := &reactorResponder{reactor: reactor}
+			request := &wire.ReadBlocks{Route: wire.Route{Name: "orders"}, FirstBlock: block, BlockCount: 1, MaxVersion: math.MaxUint64}
+			n.startBlockRead(&call{node: n, responder: responder, request: request}, request)
+			synctest.Wait()
 			return responder
 		}
-		batched := startMiss(transport.ClassRead)
-		for _, class := range []transport.TrafficClass{transport.ClassCommit, transport.ClassControl, transport.ClassBulk, transport.ClassRenewal} {
-			unbatched := startMiss(class)
-			n.finishPointReads(class)
-			synctest.Wait()
-			require.True(t, unbatched.isAnswered)
-			require.False(t, batched.isAnswered, "the poller of traffic class %d took a read of the read class", class)
-		}
-		n.finishPointReads(transport.ClassRead)
+		require.True(t, startRead(reactor, 0).wasSent, "a goroutine opens the files")
+		require.True(t, startRead(nil, 1).wasSent)
+
+		resumed := make(chan struct{})
+		fileSystem.SetFaultHook(func(memdisk.Operation) error {
+			<-resumed
+			return nil
+		})
+		miss := startRead(reactor, 2)
+		require.True(t, reactor.Poll())
+		hit := startRead(reactor, 0)
+		require.True(t, reactor.Poll())
+		require.Equal(t, []bool{false, true}, []bool{miss.wasSent, hit.wasSent})
+		close(resumed)
 		synctest.Wait()
-		require.True(t, batched.isAnswered)
+		require.False(t, reactor.Poll())
+		require.True(t, miss.wasSent)
 	})
 }

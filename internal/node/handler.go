@@ -172,7 +172,6 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 
 // FinishBatch implements transport.Handler. It is the group commit.
 func (n *Node) FinishBatch(class transport.TrafficClass) {
-	n.finishPointReads(class)
 	if class == transport.ClassCommit {
 		n.locks.Flush()
 	} else {

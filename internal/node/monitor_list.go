@@ -12,8 +12,8 @@ import (
 )
 
 // watchMonitors returns Options.MonitorChanges for the configuration in configPath, which now lists current.
-// An invalid file changes nothing, since it may be in the middle of an edit.
-func watchMonitors(ctx context.Context, configPath string, current []transport.Endpoint, logger *slog.Logger) <-chan []transport.Endpoint {
+// It also passes each reading of the file to applySettings. An invalid file changes nothing, since it may be in the middle of an edit.
+func watchMonitors(ctx context.Context, configPath string, current []transport.Endpoint, logger *slog.Logger, applySettings func(*config.Node)) <-chan []transport.Endpoint {
 	changes := make(chan []transport.Endpoint, 1)
 	go func() {
 		for clock.Sleep(ctx, servertiming.MonitorListInterval) == nil {
@@ -22,6 +22,7 @@ func watchMonitors(ctx context.Context, configPath string, current []transport.E
 				logger.Debug("cannot read the addresses of the monitors", "error", err)
 				continue
 			}
+			applySettings(configuration)
 			if next := configuration.ListMonitorEndpoints(); len(next) > 0 && !slices.Equal(next, current) && len(changes) == 0 {
 				logger.Info("the addresses of the monitors have changed", "monitors", configuration.Monitors)
 				current = next

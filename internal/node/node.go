@@ -88,7 +88,6 @@ type Node struct {
 	recovery       recoveryAttempt
 	shardWrites    shardWrites
 	witness        witness
-	pointReads     pointReadBatch
 	// stalls is options.FileSystem.
 	stalls *disk.StallDetector
 	// isDiskSlow is set during awaitFastWrite.

@@ -56,6 +56,9 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 	if err != nil {
 		return err
 	}
+	if err := disk.CheckIOUring(); err != nil {
+		logger.Info("io_uring is unavailable, so each read from the disk takes a thread", "error", err)
+	}
 	network := transport.NewClient(tlsConfig, transport.ClientOptions{Revocations: revocations})
 	defer network.Close()
 
@@ -69,7 +72,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		MemorySize:         sysmemory.ReadStatus().TotalSize,
-		ShardOptions:       shardstore.Options{MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20))},
+		ShardOptions:       shardstore.Options{MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20))},
 		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0), RepairRate: configuration.RepairMiBPerSecond << 20, ScrubRate: configuration.ScrubMiBPerSecond << 20},
 		Monitors:           configuration.ListMonitorEndpoints(),
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
@@ -77,7 +80,12 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	options.MonitorChanges = watchMonitors(ctx, configPath, options.Monitors, logger)
+	var shards atomic.Pointer[shardstore.Store]
+	options.MonitorChanges = watchMonitors(ctx, configPath, options.Monitors, logger, func(current *config.Node) {
+		if store := shards.Load(); store != nil {
+			store.SetReadCacheSize(int64(current.ReadCacheMiB * (1 << 20)))
+		}
+	})
 	memory, unmapMemory, err := mapWatermarkMemory(sharedMemoryDirectory, configuration.DataDirectory, identity{diskFormatVersion, clusterID, options.ID})
 	if err != nil {
 		logger.Warn("no watermark in memory: after a crash, this node cannot prove that its disk is complete", "error", err)
@@ -90,6 +98,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		return err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
+	shards.Store(n.shards)
 	// Listening only now makes clients fail over at once while the log is replayed.
 	listener, err := net.Listen("tcp", configuration.ListenAddress)
 	if err != nil {

@@ -201,7 +201,6 @@ func BenchmarkPointRead(b *testing.B) {
 				result := store.ReadPointBlocks(request)
 				latencies = append(latencies, time.Since(start))
 				require.NotNil(b, result)
-				store.RecyclePointRead(result)
 			}
 			slices.Sort(latencies)
 			b.ReportMetric(float64(latencies[len(latencies)/2].Nanoseconds()), "ns/op")

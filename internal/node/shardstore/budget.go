@@ -18,6 +18,7 @@ func (s *Store) SetMemorySize(memorySize int64) {
 	if s.memoryBudget.Swap(budget) > budget {
 		s.requestFolds()
 	}
+	s.adaptReadCache(memorySize)
 }
 
 func computeMemoryBudget(diskCapacity, memorySize int64) int64 {

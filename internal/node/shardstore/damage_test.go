@@ -222,12 +222,12 @@ func TestCachedReadLeavesInvalidBlocksToTheBlockingRead(t *testing.T) {
 	expected, err := r.ReadBlocks(request)
 	require.NoError(t, err)
 	require.Equal(t, expected, r.ReadPointBlocks(request))
-	if actual := r.ReadCachedBlocks(request); !reflect.DeepEqual(actual, expected) {
-		t.Error("ReadCachedBlocks differs from ReadBlocks")
+	if actual := r.readAsynchronously(request); !reflect.DeepEqual(actual, expected) {
+		t.Error("the point read differs from ReadBlocks")
 	}
 	path, blockOffset, _ := r.GetBlockLocation(testKey, 41)
 	require.NoError(t, r.fileSystem.FlipBit(path, blockOffset))
-	if r.ReadCachedBlocks(request) != nil {
-		t.Error("ReadCachedBlocks returned a range with a corrupt block")
+	if r.readAsynchronously(request) != nil {
+		t.Error("the point read returned a range with a corrupt block")
 	}
 }

@@ -22,11 +22,12 @@ func TestPointReadDetectsInvalidOpenFile(t *testing.T) {
 	for _, fault := range []string{"deleted", "overwritten", "replaced"} {
 		t.Run(fault, func(t *testing.T) {
 			r, stale, history := createPair(t, 48)
+			r.SetReadCacheSize(1) // The cache would still have the right block.
 			commitToAll(t, history, 12, r)
 			require.NoError(t, r.FoldAll())
 			request := createPointRead(history)
 			require.NotNil(t, r.ReadPointBlocks(request))
-			require.NotNil(t, r.ReadCachedBlocks(request))
+			require.NotNil(t, r.readAsynchronously(request))
 
 			path, _, _ := r.GetBlockLocation(testKey, 12)
 			if fault != "overwritten" {
@@ -35,7 +36,7 @@ func TestPointReadDetectsInvalidOpenFile(t *testing.T) {
 			if fault != "deleted" {
 				copyFile(t, stale.fileSystem, r.fileSystem, path)
 			}
-			require.Nil(t, r.ReadCachedBlocks(request))
+			require.Nil(t, r.readAsynchronously(request))
 			require.Nil(t, r.ReadPointBlocks(request))
 			_, err := r.ReadBlocks(request)
 			require.ErrorIs(t, err, wire.StatusCorrupt)
@@ -65,9 +66,9 @@ func TestOpenFileCountEvictsOldestFile(t *testing.T) {
 	for _, index := range []int{0, 0, 1, 0, 2, 1} {
 		require.NotNil(t, r.ReadPointBlocks(requests[index]))
 	}
-	require.EqualValues(t, 3, openCount.Load())
-	require.Nil(t, r.ReadCachedBlocks(requests[0]))
-	require.NotNil(t, r.ReadCachedBlocks(requests[1]))
+	require.EqualValues(t, 2*3, openCount.Load(), "each file has a buffered and an unbuffered descriptor")
+	require.Nil(t, r.readAsynchronously(requests[0]))
+	require.NotNil(t, r.readAsynchronously(requests[1]))
 }
 
 func TestPointReadFindsDeltasOfManyParts(t *testing.T) {
@@ -87,6 +88,5 @@ func TestPointReadFindsDeltasOfManyParts(t *testing.T) {
 		stripe, err := r.ReadBlocks(&wire.ReadBlocks{Route: request.Route, FirstBlock: 12, BlockCount: 12, MaxVersion: request.MaxVersion})
 		require.NoError(t, err)
 		require.Equal(t, stripe.Data[index%4*placement.BlockSize:][:placement.BlockSize], blocks.Data, "part %d", index)
-		r.RecyclePointRead(blocks)
 	}
 }

@@ -143,6 +143,8 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 // publishHeader applies the log entry at location to the state in memory. It
 // returns the entries that recovery no longer needs.
 func (s *Store) publishHeader(shard *shard, next header, added *run, location wal.Location) (obsolete []wal.Location) {
+	files := s.openNextPointFiles(shard, &next)
+	defer func() { files.releaseFiles() }()
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	obsolete = s.releaseRuns(shard, next, added != nil)
@@ -154,9 +156,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 		shard.extent = shard.countSlots(next.BlockCount)
 	}
 	shard.publishRunIndexes(next.RunFiles)
-	if next.FileExtent == 0 || next.RunFiles != shard.header.RunFiles || next.Image != shard.header.Image {
-		shard.closePointReadFile() // An open file would keep its space after the removal.
-	}
+	files = shard.swapPointFilesLocked(&next, files)
 	next.Name = shard.key.Name
 	shard.header, shard.headerLocation = next, nil
 	switch {

@@ -107,8 +107,6 @@ type shardFile struct {
 	path string
 	// generation is that of the log until a write replaces it. The file may have an unflushed successor.
 	generation uint64
-	// isCachedOnly makes reads fail instead of waiting for the disk.
-	isCachedOnly bool
 	// runFiles are opened and closed with the shard file.
 	runFiles [levelCount]runFile
 	// frozen is nil unless the shard has an image.
@@ -153,6 +151,11 @@ func (f *shardFile) verifyHeader(expected uint64) error {
 	if err := f.readPadded(data, 0); err != nil {
 		return err
 	}
+	return f.checkHeader(data, expected)
+}
+
+// checkHeader is verifyHeader for the header in data.
+func (f *shardFile) checkHeader(data []byte, expected uint64) error {
 	generation, base := binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:])
 	if (generation == expected || base == expected) && bytes.Equal(data, encodeFileHeader(f.path, fileFormatVersion, generation, base)) ||
 		generation >= expected && bytes.HasPrefix(data, encodeFileHeader(f.path, countedFileFormatVersion, generation)) {
@@ -180,13 +183,11 @@ func (s *Store) removeFile(name string) error {
 	return nil
 }
 
-// readPadded fills data from offset, with zeros where the file is short or not cached, which the
+// readPadded fills data from offset, with zeros where the file is short, which the
 // checksums then reveal. After an error the zeros say nothing about the file. f may be nil.
 func (f *shardFile) readPadded(data []byte, offset int64) (err error) {
 	size := 0
-	if f != nil && f.isCachedOnly {
-		size, _ = f.ReadCachedAt(data, offset)
-	} else if f != nil {
+	if f != nil {
 		size, err = f.ReadAt(data, offset)
 	}
 	if clear(data[size:]); errors.Is(err, io.EOF) {

@@ -82,6 +82,10 @@ func (r *replica) requireLostBlocks(history *shardtest.History, expected ...uint
 	if err != nil || !slices.Equal(actual, expected) {
 		r.t.Fatalf("lost blocks = %v, %v; expected %v", actual, err, expected)
 	}
+	// The read cache can still have a block that the disk has lost.
+	actual, err = history.VerifyReplica(pointReadStore{r.Store})
+	require.NoError(r.t, err)
+	require.Subset(r.t, expected, actual)
 }
 
 // transferFrom applies up to pageCount pages of source.

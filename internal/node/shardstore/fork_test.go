@@ -106,7 +106,7 @@ func TestForkSharesWindowsUntilTheyChange(t *testing.T) {
 	require.LessOrEqual(t, r.MeasureSnapshots(testKey), uint64(placement.BlockSize))
 	point := &wire.ReadBlocks{Route: wire.Route{Name: snapshot.Key.Name}, FirstBlock: 13, BlockCount: 1, MaxVersion: snapshot.GetLSN()}
 	require.NotNil(t, r.ReadPointBlocks(point))
-	require.NotNil(t, r.ReadCachedBlocks(point))
+	require.NotNil(t, r.readAsynchronously(point))
 
 	require.NoError(t, r.rewriteTail(source, forkBlockCount*3/4))
 	r.requireWindowCount(4, source, snapshot)
@@ -162,6 +162,7 @@ func TestTransferCopiesBlocksThatRelativeHasRemoved(t *testing.T) {
 func TestPointReadDetectsStaleFrozenFile(t *testing.T) {
 	t.Parallel()
 	r, stale, source := createPair(t, 48)
+	r.SetReadCacheSize(1) // The cache would still have the right block.
 	commitToAll(t, source, 12, r)
 	require.NoError(t, r.FoldAll())
 	path, _, _ := r.GetBlockLocation(testKey, 12)
@@ -169,7 +170,7 @@ func TestPointReadDetectsStaleFrozenFile(t *testing.T) {
 	request := createPointRead(source)
 	require.NotNil(t, r.ReadPointBlocks(request))
 	copyFile(t, stale.fileSystem, r.fileSystem, path)
-	require.True(t, r.ReadCachedBlocks(request) == nil && r.ReadPointBlocks(request) == nil, "a point read returns the stale block")
+	require.True(t, r.readAsynchronously(request) == nil && r.ReadPointBlocks(request) == nil, "a point read returns the stale block")
 }
 
 // A replica that has missed the deletion of an earlier database of the clone's name needs every block.

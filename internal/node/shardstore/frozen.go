@@ -1,11 +1,10 @@
 package shardstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
-	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -20,11 +19,8 @@ type imageReader struct {
 	shard *shard
 	image *image
 	flags disk.OpenFlags
-
-	mutex sync.Mutex
-	// opened is in the order of opening. Only point reads share an imageReader, and they tolerate a file that is closed under them.
-	opened   []openFrozenFile
-	isClosed bool
+	// opened is in the order of opening.
+	opened []openFrozenFile
 }
 
 type openFrozenFile struct {
@@ -40,26 +36,16 @@ func (f *shardFile) findFrozenFile(index slot) *frozenFile {
 	return f.frozen.image.findFile(index)
 }
 
-// getFile returns nil instead of opening the file if isCachedOnly.
-func (r *imageReader) getFile(reference *frozenFile, isCachedOnly bool) (*shardFile, error) {
-	r.mutex.Lock()
-	var file *shardFile
+// findFileIndex returns the position in i.files of the file that has a slot, or -1. i may be nil.
+func (i *image) findFileIndex(index slot) int { return slices.Index(i.listFiles(), i.findFile(index)) }
+
+func (r *imageReader) getFile(reference *frozenFile) (*shardFile, error) {
 	if index := slices.IndexFunc(r.opened, func(o openFrozenFile) bool { return o.reference == reference }); index >= 0 {
-		file = r.opened[index].file
-	}
-	r.mutex.Unlock()
-	if file != nil || isCachedOnly {
-		return file, nil
+		return r.opened[index].file, nil
 	}
 	file, err := r.store.openFrozenFile(r.shard, reference, r.flags)
 	if err != nil {
 		return nil, err
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isClosed {
-		file.closeFile()
-		return nil, fs.ErrClosed
 	}
 	if len(r.opened) == openFrozenFileCount {
 		r.opened[0].file.closeFile()
@@ -74,12 +60,10 @@ func (r *imageReader) closeFiles() {
 	if r == nil {
 		return
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	for _, opened := range r.opened {
 		opened.file.closeFile()
 	}
-	r.opened, r.isClosed = nil, true
+	r.opened = nil
 }
 
 func (s *Store) openFrozenFile(shard *shard, reference *frozenFile, flags disk.OpenFlags) (*shardFile, error) {
@@ -114,9 +98,9 @@ func (w *window) readStored(data []byte, offset int64) error {
 	if w.frozen == nil {
 		return w.file.readPadded(data, offset)
 	}
-	file, err := w.file.frozen.getFile(w.frozen, w.file.isCachedOnly)
+	file, err := w.file.frozen.getFile(w.frozen)
 	if file != nil {
-		return (&shardFile{File: file.File, isCachedOnly: w.file.isCachedOnly}).readPadded(data, offset)
+		return file.readPadded(data, offset)
 	}
 	if clear(data); errors.Is(err, errInvalidFile) {
 		return nil
@@ -131,18 +115,29 @@ func (w *window) readTable() error {
 		return err
 	}
 	for data := range slices.Chunk(table, tableEntrySize) {
-		if stored := decodeTableEntry(data); stored.checksum == 0 || stored.stamp > w.frozen.maxStamp {
+		if stored := w.frozen.convertEntry(decodeTableEntry(data)); stored.checksum == 0 {
 			clear(data)
 		} else if w.frozen.stamp != 0 {
-			tableEntry{stored.checksum, w.frozen.stamp}.encodeEntry(data)
+			stored.encodeEntry(data)
 		}
 	}
 	return nil
 }
 
+// convertEntry returns the entry that a block would have in the shard's own file. f is nil if it is there.
+func (f *frozenFile) convertEntry(stored tableEntry) tableEntry {
+	switch {
+	case f == nil:
+		return stored
+	case stored.stamp > f.maxStamp:
+		return tableEntry{}
+	}
+	return tableEntry{stored.checksum, cmp.Or(f.stamp, stored.stamp)}
+}
+
 // prepareCopy makes a fold write all of a frozen window to the shard's own file.
 func (w *window) prepareCopy(pace *pacer) error {
-	if _, err := w.file.frozen.getFile(w.frozen, false); err != nil {
+	if _, err := w.file.frozen.getFile(w.frozen); err != nil {
 		return fmt.Errorf("copy window %d: %w", w.first/windowSize, err)
 	}
 	for index := range w.getSize() {

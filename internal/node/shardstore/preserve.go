@@ -169,10 +169,8 @@ func (s *Store) readSavedBlock(version *pinnedVersion, index slot, block uint64,
 // readCurrentBlocks reads at any version.
 func (s *Store) readCurrentBlocks(name string, firstBlock uint64, blockCount uint32) (*wire.BlockRange, error) {
 	request := &wire.ReadBlocks{Route: wire.Route{Name: name}, FirstBlock: firstBlock, BlockCount: blockCount, MaxVersion: math.MaxUint64}
-	if blockCount <= MaxPointReadBlockCount {
-		if result, err := s.readBlocks(request, readPoint, nil); err == nil && !slices.Contains(result.Checksums, 0) {
-			return result, nil
-		}
+	if result := s.ReadPointBlocks(request); result != nil {
+		return result, nil
 	}
 	return s.ReadBlocks(request)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -17,12 +16,6 @@ const (
 	maxScannedDeltaCount  = 16 * windowSize
 )
 
-// MaxPointReadBlockCount is the largest request of a point read, and so bounds its CPU time.
-const MaxPointReadBlockCount = 16
-
-// pointReadBuffer holds the Data of a point read.
-type pointReadBuffer = [MaxPointReadBlockCount * blockSize]byte
-
 type readMode int
 
 const (
@@ -30,25 +23,12 @@ const (
 	readByPath readMode = iota
 	// readOnce is readByPath that displaces nothing from the page cache.
 	readOnce
-	// readPoint uses the shard's pointReadFile, which has no read-ahead. It reports no damage.
-	readPoint
-	// readCachedOnly is readPoint that never waits.
-	readCachedOnly
 )
-
-func (m readMode) isByPath() bool { return m == readByPath || m == readOnce }
-
-// errNotReadable reports that a read must be repeated in another mode.
-var errNotReadable = errors.New("shard file is not open, or busy")
 
 // readSnapshot calls read with a window on the slots of blocks below the
 // replica's BlockCount. The replica's state does not change during the call.
 func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func(*window, span) error) error {
-	if mode.isByPath() {
-		shard.mutex.RLock()
-	} else if !shard.mutex.TryRLock() {
-		return errNotReadable
-	}
+	shard.mutex.RLock()
 	err := s.readSnapshotLocked(shard, blocks, mode, read)
 	shard.mutex.RUnlock()
 	if errors.Is(err, errInvalidFile) {
@@ -59,9 +39,7 @@ func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func
 
 func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, read func(*window, span) error) (err error) {
 	var file *shardFile
-	switch {
-	case shard.header.FileExtent == 0:
-	case mode.isByPath():
+	if shard.header.FileExtent > 0 {
 		var flags disk.OpenFlags
 		if mode == readOnce {
 			flags = disk.OpenRandom | disk.OpenUncached
@@ -70,15 +48,10 @@ func (s *Store) readSnapshotLocked(shard *shard, blocks span, mode readMode, rea
 			return err
 		}
 		defer file.closeFile()
-	default:
-		if file = s.getPointReadFile(shard, mode); file == nil {
-			return errNotReadable
-		}
 	}
 	blocks.end = min(blocks.end, shard.countSlots(shard.header.BlockCount))
 	buffer := s.borrowWindow(shard, file, shard.header.MaxWrittenLSN, newOverlay(shard.runs, blocks))
 	defer s.returnWindow(buffer)
-	buffer.reportsDamage = mode.isByPath()
 	return read(buffer, blocks)
 }
 
@@ -97,42 +70,6 @@ func (s *Store) getReadableShard(key Key) (*shard, error) {
 // is lost, or beyond the replica's BlockCount, has checksum 0. An unreadable block fails the request.
 func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 	s.counters.blockingReads.Add(1)
-	return s.readBlocks(request, readByPath, nil)
-}
-
-// ReadPointBlocks is a cheaper ReadBlocks that may wait for its own blocks, but for no other
-// operation. It returns nil unless the request is small and every block is valid.
-func (s *Store) ReadPointBlocks(request *wire.ReadBlocks) *wire.BlockRange {
-	return s.tryPointRead(request, readPoint, &s.counters.blockingReads)
-}
-
-// ReadCachedBlocks is ReadPointBlocks that also returns nil instead of opening the file or
-// waiting for the disk. It starts the disk reads that it lacks.
-func (s *Store) ReadCachedBlocks(request *wire.ReadBlocks) *wire.BlockRange {
-	return s.tryPointRead(request, readCachedOnly, &s.counters.cachedReads)
-}
-
-func (s *Store) tryPointRead(request *wire.ReadBlocks, mode readMode, successCount *atomic.Uint64) *wire.BlockRange {
-	if request.BlockCount > MaxPointReadBlockCount {
-		return nil
-	}
-	buffer := s.pointReadBuffers.Get().(*pointReadBuffer)
-	result, err := s.readBlocks(request, mode, buffer[:request.BlockCount*blockSize])
-	if err != nil || slices.Contains(result.Checksums, 0) {
-		s.pointReadBuffers.Put(buffer)
-		return nil
-	}
-	successCount.Add(1)
-	return result
-}
-
-// RecyclePointRead takes back the memory of a result of ReadPointBlocks or ReadCachedBlocks.
-func (s *Store) RecyclePointRead(result *wire.BlockRange) {
-	s.pointReadBuffers.Put((*pointReadBuffer)(result.Data[:cap(result.Data)]))
-}
-
-// readBlocks allocates data if it is nil. It leaves the bytes of the blocks beyond the replica's BlockCount unchanged.
-func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte) (*wire.BlockRange, error) {
 	layout, first, count := s.options.Layout, request.FirstBlock, uint64(request.BlockCount)
 	if count == 0 || count > wire.MaxPayloadSize/blockSize || first > maxBlockCount-count ||
 		layout.GetStripe(first) != layout.GetStripe(first+count-1) {
@@ -145,7 +82,7 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 	}
 	var result *wire.BlockRange
 	firstSlot := shard.countSlots(first)
-	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, mode, func(w *window, blocks span) error {
+	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, readByPath, func(w *window, blocks span) error {
 		state := &shard.header
 		if state.AppliedLSN < request.MinVersion {
 			return s.refuseBehind(shard, request.MinVersion, request.MinVersion)
@@ -153,12 +90,9 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 		if state.MaxWrittenLSN > request.MaxVersion {
 			return fmt.Errorf("%w: %v has begun version %d, above %d", wire.StatusShardAhead, shard.key, state.MaxWrittenLSN, request.MaxVersion)
 		}
-		if data == nil {
-			data = make([]byte, count*blockSize)
-		}
-		result = &wire.BlockRange{AppliedLSN: state.AppliedLSN, MaxWrittenLSN: state.MaxWrittenLSN, Checksums: make([]uint64, count), Data: data}
+		result = &wire.BlockRange{AppliedLSN: state.AppliedLSN, MaxWrittenLSN: state.MaxWrittenLSN, Checksums: make([]uint64, count), Data: make([]byte, count*blockSize)}
 		for next := blocks.first; next < blocks.end; next = w.end {
-			offset, dependsOnFile := int(next-firstSlot), false
+			offset := int(next - firstSlot)
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
 			s.loadContent(w, result.Data[offset*blockSize:])
 			if _, err := w.findUnreadableBlock(); err != nil {
@@ -167,13 +101,6 @@ func (s *Store) readBlocks(request *wire.ReadBlocks, mode readMode, data []byte)
 			for index, block := range w.blocks[:w.getSize()] {
 				if !block.isLost {
 					result.Checksums[offset+index] = block.checksum
-				}
-				// A block that has the checksum of its latest delta is right, whatever the file is.
-				dependsOnFile = dependsOnFile || !block.isLost && !block.isOverlaid || block.isLost && mode == readPoint
-			}
-			if dependsOnFile && !mode.isByPath() {
-				if err := w.verifyPointReadFile(); err != nil {
-					return err
 				}
 			}
 		}

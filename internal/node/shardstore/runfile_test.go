@@ -63,7 +63,7 @@ func (r *replica) requireCurrent(history *shardtest.History) {
 		expected, err := r.ReadBlocks(request)
 		require.NoError(r.t, err)
 		require.Equal(r.t, expected, r.ReadPointBlocks(request))
-		require.Equal(r.t, expected, r.ReadCachedBlocks(request))
+		require.Equal(r.t, expected, r.readAsynchronously(request))
 	}
 }
 

@@ -78,8 +78,8 @@ type shard struct {
 	// oldestSegment is the first log segment with a live entry of the shard.
 	oldestSegment uint64
 
-	// pointReadFile is nil unless it is open. descriptorCache.mutex guards isInDescriptorCache.
-	pointReadFile       atomic.Pointer[shardFile]
+	// pointFiles is nil unless they are open. descriptorCache.mutex guards isInDescriptorCache.
+	pointFiles          atomic.Pointer[pointFiles]
 	isInDescriptorCache bool
 
 	// runIndexes caches the index of each file of header.RunFiles from its first use on.

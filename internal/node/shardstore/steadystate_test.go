@@ -186,7 +186,6 @@ func measureSteadyState(b *testing.B, mode shardstore.FoldMode, isSkewed bool, c
 				if result == nil || string(result.Data) != string(blocks[index]) {
 					b.Fatalf("block %d of %s differs from its last commit", index, w.name)
 				}
-				store.RecyclePointRead(result)
 			}
 		}
 	})

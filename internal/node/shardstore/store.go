@@ -59,6 +59,8 @@ type Options struct {
 	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and
 	// SetMemorySize, and is at most four times an explicit SegmentSize.
 	MemoryBudget int64
+	// ReadCacheSize is the size in bytes of the cache for point reads. The default follows the disk and SetMemorySize.
+	ReadCacheSize int64
 	// BulkBlockCount is the number of blocks that a part must append to skip the
 	// log. The default is 64, whose second write costs about as much as a flush of the file.
 	BulkBlockCount int
@@ -74,17 +76,17 @@ type Options struct {
 
 // Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
 type Store struct {
-	options          Options
-	fileSystem       disk.FileSystem
-	fileDirectory    string
-	logDirectory     string
-	log              *wal.Log
-	windows          sync.Pool
-	mergers          sync.Pool
-	coalescers       sync.Pool
-	pointReadBuffers sync.Pool
-	descriptors      descriptorCache
-	counters         counters
+	options       Options
+	fileSystem    disk.FileSystem
+	fileDirectory string
+	logDirectory  string
+	log           *wal.Log
+	windows       sync.Pool
+	mergers       sync.Pool
+	coalescers    sync.Pool
+	pointReads    sync.Pool
+	descriptors   descriptorCache
+	counters      counters
 	// replayedErasures collects the entries to erase until log is set.
 	replayedErasures []wal.Location
 	pins             pinTable
@@ -93,6 +95,8 @@ type Store struct {
 
 	// generationCount counts the calls of createGeneration.
 	generationCount atomic.Uint64
+
+	readCache resizableCache
 
 	diskCapacity int64
 	memoryBudget atomic.Int64
@@ -129,6 +133,7 @@ type Store struct {
 type counters struct {
 	folds                      atomic.Uint64
 	cachedReads, blockingReads atomic.Uint64
+	fileReads                  atomic.Uint64
 	fileWrittenBytes           atomic.Uint64
 	runWrittenBytes            atomic.Uint64
 	lostBlocks                 atomic.Uint64
@@ -171,11 +176,12 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		pauseLock:          make(ioLock, 1),
 		groups:             make(map[placement.GroupIndex]map[Key]*shard),
 	}
+	s.readCache.configuredSize = options.ReadCacheSize
 	s.SetMemorySize(0)
 	s.windows.New = func() any { return new(window) }
 	s.mergers.New = func() any { return newMerger() }
 	s.coalescers.New = func() any { return new(coalescer) }
-	s.pointReadBuffers.New = func() any { return new(pointReadBuffer) }
+	s.pointReads.New = func() any { return &pointRead{store: s} }
 	return s, nil
 }
 
@@ -234,6 +240,8 @@ func (s *Store) GetCounters() []wire.Counter {
 	return append(slices.Concat(walwire.GetCounters(s.log, "shard_log"), s.getPinCounters()),
 		wire.Counter{Name: "shard_cached_reads", Value: s.counters.cachedReads.Load()},
 		wire.Counter{Name: "shard_blocking_reads", Value: s.counters.blockingReads.Load()},
+		wire.Counter{Name: "shard_file_reads", Value: s.counters.fileReads.Load()},
+		wire.Counter{Name: "shard_read_cache_bytes", Value: uint64(s.readCache.size.Load())},
 		wire.Counter{Name: "shard_folds", Value: s.counters.folds.Load()},
 		wire.Counter{Name: "shard_file_written_bytes", Value: s.counters.fileWrittenBytes.Load()},
 		wire.Counter{Name: "shard_run_written_bytes", Value: s.counters.runWrittenBytes.Load()},

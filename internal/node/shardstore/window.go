@@ -100,7 +100,6 @@ func (w *window) addRunReaders(source runFile) {
 		w.runReaders = slices.Grow(w.runReaders, 1)[:len(w.runReaders)+1]
 		r := &w.runReaders[len(w.runReaders)-1]
 		*r = runReader{file: *source.file, index: stored, buffer: r.buffer[:0], decoder: r.decoder}
-		r.file.isCachedOnly = w.file.isCachedOnly
 	}
 }
 

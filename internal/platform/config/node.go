@@ -12,6 +12,9 @@ const (
 	minWriteBufferMiB = 1
 	maxMiBPerSecond   = 1 << 20
 	maxWriteBufferMiB = 1 << 20
+	// A read cache of minReadCacheMiB holds no page.
+	minReadCacheMiB = 0.001
+	maxReadCacheMiB = 1 << 22
 )
 
 // Node is the configuration of a storage node.
@@ -36,6 +39,8 @@ type Node struct {
 	MetricsAddress string `json:"metrics_address,omitempty"`
 	// WriteBufferMiB is the size of the buffered deltas at which compactions start. 0 selects the default.
 	WriteBufferMiB float64 `json:"write_buffer_mib,omitempty"`
+	// ReadCacheMiB is the size of the node's own cache for small reads. 0 selects the default.
+	ReadCacheMiB float64 `json:"read_cache_mib,omitempty"`
 	// RepairMiBPerSecond limits the rate at which the node copies shards, and ScrubMiBPerSecond sets that of its scrubber. 0 selects the default.
 	RepairMiBPerSecond int `json:"repair_mib_per_second,omitempty"`
 	ScrubMiBPerSecond  int `json:"scrub_mib_per_second,omitempty"`
@@ -80,6 +85,8 @@ func (n *Node) Validate() error {
 		return fmt.Errorf("repair_mib_per_second is %d, expected 0 to %d", n.RepairMiBPerSecond, maxMiBPerSecond)
 	case n.ScrubMiBPerSecond < 0 || n.ScrubMiBPerSecond > maxMiBPerSecond:
 		return fmt.Errorf("scrub_mib_per_second is %d, expected 0 to %d", n.ScrubMiBPerSecond, maxMiBPerSecond)
+	case n.ReadCacheMiB != 0 && (n.ReadCacheMiB < minReadCacheMiB || n.ReadCacheMiB > maxReadCacheMiB):
+		return fmt.Errorf("read_cache_mib is %g, expected 0 or %g to %d", n.ReadCacheMiB, minReadCacheMiB, maxReadCacheMiB)
 	case n.WriteBufferMiB != 0 && (n.WriteBufferMiB < minWriteBufferMiB || n.WriteBufferMiB > maxWriteBufferMiB):
 		return fmt.Errorf("write_buffer_mib is %g, expected 0 or %d to %d", n.WriteBufferMiB, minWriteBufferMiB, maxWriteBufferMiB)
 	}

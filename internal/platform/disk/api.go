@@ -55,6 +55,8 @@ type FileSystem interface {
 	GetSpace() (capacity, available uint64, err error)
 	// GetSectorSize returns the unit that the disk writes without touching adjacent bytes.
 	GetSectorSize() int
+	// OpenReadQueue returns a queue for reads of this tree's files. notify must not block; see ReadQueue.GetDescriptor.
+	OpenReadQueue(notify func()) ReadQueue
 }
 
 // File is an open file. It is safe for concurrent use.
@@ -63,9 +65,12 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	// ReadCachedAt is ReadAt that fails instead of waiting for the disk. It may start the read from the disk.
+	// It reports errors.ErrUnsupported if the file has OpenUnbuffered, or the file system cannot tell.
 	ReadCachedAt(p []byte, offset int64) (int, error)
 	// IsLinked reports whether the file is open, and has been neither removed nor replaced by a rename.
 	IsLinked() bool
+	// GetDescriptor returns the descriptor, which is valid until Close, or -1 for a simulated file.
+	GetDescriptor() int
 	GetSize() (int64, error)
 	Truncate(size int64) error
 	// Allocate extends the file to at least size bytes, and reserves disk space for all of them.

@@ -30,6 +30,8 @@ type Directory struct {
 	path       string
 	lockFile   *os.File
 	sectorSize int
+	// isInMemory is set for tmpfs, where no read waits for a disk.
+	isInMemory bool
 }
 
 var _ FileSystem = (*Directory)(nil)
@@ -49,7 +51,9 @@ func OpenDirectory(path string) (*Directory, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), lockFile.Close())
 	}
-	return &Directory{path: path, lockFile: lockFile, sectorSize: detectSectorSize(path)}, nil
+	var status unix.Statfs_t
+	isInMemory := unix.Statfs(path, &status) == nil && status.Type == unix.TMPFS_MAGIC
+	return &Directory{path: path, lockFile: lockFile, sectorSize: detectSectorSize(path), isInMemory: isInMemory}, nil
 }
 
 // detectSectorSize returns the physical block size of the device that holds
@@ -112,7 +116,10 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	if flags&OpenRandom != 0 {
 		_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // It is only a hint.
 	}
-	file := osFile{os.NewFile(uintptr(descriptor), d.resolvePath(path))}
+	file := &osFile{
+		File: os.NewFile(uintptr(descriptor), d.resolvePath(path)), descriptor: descriptor,
+		isInMemory: d.isInMemory, isUnbuffered: mode&unix.O_DIRECT != 0,
+	}
 	if flags&OpenUncached != 0 {
 		return uncachedFile{file}, nil
 	}
@@ -185,6 +192,26 @@ func (d *Directory) GetSpace() (capacity, available uint64, err error) {
 		return 0, 0, &fs.PathError{Op: "statfs", Path: d.path, Err: err}
 	}
 	return status.Blocks * uint64(status.Bsize), status.Bavail * uint64(status.Bsize), nil
+}
+
+// OpenReadQueue implements FileSystem. It uses io_uring unless the kernel refuses that, as in many
+// containers. On tmpfs, io_uring would hand every read to another thread.
+func (d *Directory) OpenReadQueue(notify func()) ReadQueue {
+	if !d.isInMemory {
+		if queue, err := openRing(); err == nil {
+			return queue
+		}
+	}
+	return NewPortableReadQueue(notify)
+}
+
+// CheckIOUring returns the reason for which the process cannot use io_uring, or nil.
+func CheckIOUring() error {
+	queue, err := openRing()
+	if err == nil {
+		queue.Close()
+	}
+	return err
 }
 
 // GetSectorSize implements FileSystem.

@@ -12,9 +12,13 @@ import (
 // osFile is the File of a Directory.
 type osFile struct {
 	*os.File
+	descriptor               int
+	isInMemory, isUnbuffered bool
 }
 
-func (f osFile) GetSize() (int64, error) {
+func (f *osFile) GetDescriptor() int { return f.descriptor }
+
+func (f *osFile) GetSize() (int64, error) {
 	information, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -22,26 +26,26 @@ func (f osFile) GetSize() (int64, error) {
 	return information.Size(), nil
 }
 
-func (f osFile) Allocate(size int64) error {
+func (f *osFile) Allocate(size int64) error {
 	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
 }
 
-func (f osFile) PunchHole(offset, size int64) error {
+func (f *osFile) PunchHole(offset, size int64) error {
 	return f.callWithDescriptor("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, size)
 	})
 }
 
-func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+func (f *osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
-func (f osFile) IsLinked() bool {
+func (f *osFile) IsLinked() bool {
 	var status unix.Stat_t
 	err := f.callWithDescriptor("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
 	return err == nil && status.Nlink > 0
 }
 
 // readWithFlags makes one call of preadv2.
-func (f osFile) readWithFlags(p []byte, offset int64, flags int) (size int, err error) {
+func (f *osFile) readWithFlags(p []byte, offset int64, flags int) (size int, err error) {
 	err = f.callWithDescriptor("preadv2", func(descriptor int) (err error) {
 		size, err = unix.Preadv2(descriptor, [][]byte{p}, offset, flags)
 		return err
@@ -55,12 +59,18 @@ func (f osFile) readWithFlags(p []byte, offset int64, flags int) (size int, err 
 	return size, nil
 }
 
-func (f osFile) ReadCachedAt(p []byte, offset int64) (int, error) {
+func (f *osFile) ReadCachedAt(p []byte, offset int64) (int, error) {
+	switch {
+	case f.isInMemory:
+		return f.ReadAt(p, offset)
+	case f.isUnbuffered:
+		return 0, errors.ErrUnsupported // With RWF_NOWAIT, a direct read still waits for the disk.
+	}
 	return f.readWithFlags(p, offset, unix.RWF_NOWAIT)
 }
 
 // callWithDescriptor keeps the descriptor valid during call, even if the file is closed concurrently.
-func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+func (f *osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
 	connection, err := f.SyscallConn()
 	if err != nil {
 		return err
@@ -76,7 +86,7 @@ func (f osFile) callWithDescriptor(operation string, call func(descriptor int) e
 }
 
 // uncachedFile is a file that was opened with OpenUncached.
-type uncachedFile struct{ osFile }
+type uncachedFile struct{ *osFile }
 
 func (f uncachedFile) ReadAt(p []byte, offset int64) (int, error) {
 	if size, err := f.readWithFlags(p, offset, unix.RWF_DONTCACHE); err == nil {

@@ -62,6 +62,8 @@ var definitions = map[string]definition{
 
 	"applied_shard_parts":      defineCounter("Parts of checkpoint batches stored."),
 	"shard_cached_reads":       defineCounter("Block reads served without blocking on the disk."),
+	"shard_file_reads":         defineCounter("Reads of files that small block reads have needed because they missed the read cache."),
+	"shard_read_cache_bytes":   defineGauge("Limit of the memory of the read cache."),
 	"shard_blocking_reads":     defineCounter("Block reads that could block on the disk."),
 	"shard_folds":              defineCounter("Folds of a shard's deltas from memory into its files."),
 	"shard_file_written_bytes": defineCounter("Bytes written to shard files."),

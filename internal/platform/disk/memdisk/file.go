@@ -7,6 +7,8 @@ import (
 	"maps"
 	"syscall"
 	"unsafe"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
 
 type file struct {
@@ -53,8 +55,13 @@ func (f *file) ReadAt(buffer []byte, offset int64) (size int, err error) {
 }
 
 func (f *file) ReadCachedAt(buffer []byte, offset int64) (int, error) {
+	if f.isUnbuffered || offset >= disk.Alignment && !f.fileSystem.isCached.Load() {
+		return 0, syscall.EAGAIN
+	}
 	return f.ReadAt(buffer, offset)
 }
+
+func (*file) GetDescriptor() int { return -1 }
 
 func (f *file) IsLinked() bool {
 	f.fileSystem.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -62,6 +63,7 @@ type FaultHook func(Operation) error
 // FileSystem is one process's access to a simulated disk. It is safe for concurrent use.
 type FileSystem struct {
 	sectorSize int
+	isCached   atomic.Bool
 
 	mutex     sync.Mutex
 	random    *rand.Rand
@@ -123,6 +125,14 @@ func (f *FileSystem) GetSpace() (capacity, available uint64, err error) {
 
 // GetSectorSize implements disk.FileSystem.
 func (f *FileSystem) GetSectorSize() int { return f.sectorSize }
+
+// OpenReadQueue implements disk.FileSystem.
+func (*FileSystem) OpenReadQueue(notify func()) disk.ReadQueue {
+	return disk.NewPortableReadQueue(notify)
+}
+
+// SetCached sets whether disk.File.ReadCachedAt finds all of a file. By default it finds only the first page.
+func (f *FileSystem) SetCached(isCached bool) { f.isCached.Store(isCached) }
 
 // survival says which unsynced changes a copy of the disk has.
 type survival uint8
