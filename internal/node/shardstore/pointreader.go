@@ -46,6 +46,7 @@ func (p *PointReader) StartRead(request *wire.ReadBlocks, receiver PointReceiver
 		r.shard.mutex.RUnlock()
 	}
 	if isValid {
+		p.store.countRead(r.shard)
 		r.startLoads(p.queue)
 	}
 	if r.runningCount == 0 {

@@ -80,6 +80,7 @@ func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.countRead(shard)
 	var result *wire.BlockRange
 	firstSlot := shard.countSlots(first)
 	err = s.readSnapshot(shard, span{firstSlot, firstSlot + slot(count)}, readByPath, func(w *window, blocks span) error {
