@@ -27,6 +27,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags, printReports := addShapeFlags(command), addReportFlag(command)
 	command.Flags().BoolVar(&flags.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
+	command.Flags().BoolVar(&flags.usesAgent, "agent", false, "give all client processes one agent, as share=host does; its CPU time counts as that of the first process")
 	command.Flags().IntVar(&flags.ConnectionCount, "connections", 0, "connections to each database, which share its arrivals (default one)")
 	faults := command.Flags().StringArray("fault", nil, "repeat the last phase while its busiest node has this `fault`: pause, kill, restart, wipe (restart it empty), "+
 		"or the directory of a cgroup to move it to; each further --fault adds a phase for the same node")
@@ -64,6 +65,13 @@ func measureLocalCluster(ctx context.Context, c *cluster, flags *shapeFlags, pha
 	}
 	if runner.SampleNodes, err = c.newNodeSampler(nodeIndexes); err != nil {
 		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if flags.usesAgent {
+		if err := flags.build.startAgent(ctx, c, runner); err != nil {
+			return nil, err
+		}
 	}
 	injector := &faultInjector{cluster: c, build: flags.build, runner: runner}
 	runner.InjectFault = func(fault string, previous *bench.Measurement) error {

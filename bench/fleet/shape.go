@@ -55,6 +55,7 @@ type shapeFlags struct {
 	build           *build
 	nodeMemory      *nodeMemory
 	usesDriver      bool
+	usesAgent       bool
 	memoryBudgetMiB int
 }
 

@@ -26,6 +26,8 @@ type Runner struct {
 	// InjectFault is called at the start of the measurement of a phase that has a Fault, with the previous phase's result.
 	InjectFault    func(fault string, previous *Measurement) error
 	ReportProgress func(step string)
+	// ReadAgentCPUTime is nil unless the client processes share an agent.
+	ReadAgentCPUTime func() (time.Duration, error)
 }
 
 // Measurement is the raw result of one phase, on one machine or on several.
@@ -122,6 +124,18 @@ func (r *Runner) runPhase(ctx context.Context, workers workerPool, request worke
 		finishUsage(&result, true)
 		return nil
 	})
+	var agentCPUTimes [2]time.Duration
+	for index := 0; r.ReadAgentCPUTime != nil && index < len(agentCPUTimes); index++ {
+		group.Go(func() (err error) {
+			if err = clock.Sleep(ctx, time.Until(measurementStart.Add(time.Duration(index)*options.Duration))); err == nil {
+				agentCPUTimes[index], err = r.ReadAgentCPUTime()
+			}
+			return err
+		})
+	}
 	err := group.Wait()
+	if err == nil {
+		result.Processes[0].CPUTime += agentCPUTimes[1] - agentCPUTimes[0]
+	}
 	return result, err
 }
