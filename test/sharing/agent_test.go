@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -111,4 +112,28 @@ func TestAgentExitsWithoutWorkers(t *testing.T) {
 	require.NotZero(t, host.FindAgent())
 	worker.Kill()
 	host.WaitForAgentExit()
+}
+
+func TestWorkersWaitForTheRestartOfAService(t *testing.T) {
+	t.Parallel()
+	host := harness.StartCluster(t).NewHost()
+	service := host.NewCommand("sh", "-c", `"$0" agent && sleep 0.5 && exec "$0" agent`, harness.BuildPicket(t))
+	require.NoError(t, service.Start())
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, err := os.Stat(filepath.Join(host.AgentDirectory, "agent.supervised"))
+		return err
+	})
+	worker := host.StartClient(harness.Extension, "orders?share=host")
+	worker.MustExecute("CREATE TABLE item(id)")
+	firstID := host.FindAgent()
+	host.SignalAgent(syscall.SIGTERM)
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if syscall.Kill(firstID, 0) == nil {
+			return fmt.Errorf("process %d is running", firstID)
+		}
+		return nil
+	})
+	worker.MustClose()
+	worker.MustExecute(insertItem(1))
+	require.Equal(t, service.Process.Pid, host.FindAgent())
 }

@@ -1,6 +1,7 @@
 package sharing_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"syscall"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -156,4 +158,31 @@ func runScript(t *testing.T, host *harness.Host, name string, arguments ...strin
 	t.Helper()
 	arguments = append([]string{harness.GetRootDirectory() + "/test/sharing/testdata/" + name, harness.BuildExtension(t)}, arguments...)
 	t.Log(harness.MustRunCommand(t, host.NewCommand(harness.RequirePython(t), arguments...)))
+}
+
+func TestReacquisitionAfterAnOverwrite(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	pooled, source := cluster.StartClient(harness.Extension, "orders?reacquire=1"), cluster.StartClient(harness.Driver, "source")
+	overwriteDatabase := func(sourceName string) {
+		job, path := cluster.StartClient(harness.Driver, "orders?takeover=1"), t.TempDir()+"/copy.db"
+		job.MustExecute(selectItems)
+		job.MustClose()
+		cluster.MustRunPicket("db", "export", sourceName, path)
+		cluster.MustRunPicket("db", "import", "--overwrite", path, "orders")
+	}
+	pooled.MustExecute("CREATE TABLE item AS SELECT 1 AS id, 2 AS price")
+	source.MustExecute("CREATE TABLE item AS SELECT 2 AS price, 1 AS id")
+	overwriteDatabase("source")
+	expectError(t, pooled, sqlclient.CodeIOError, "deleted or replaced", selectItems)
+
+	pooled.MustClose()
+	pooled.ExpectOutput(selectItems, "1")
+	overwriteDatabase("orders")
+	var violation error
+	if output, err := pooled.Execute(selectItems); err == nil {
+		require.Equal(t, "1", output)
+		violation = errors.New("the connection has continued")
+	}
+	knownbug.ExpectFailure(t, "reacquire=1 can miss a replacement", violation)
 }

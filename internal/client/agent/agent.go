@@ -63,6 +63,11 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := cmp.Or(writeErr, err, own.listener.Close()); err != nil {
 		return err
 	}
+	if !options.InheritsEndpoint {
+		if err := os.WriteFile(filepath.Join(options.Directory, supervisedName), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	s := &server{Options: options, sessions: map[*session]bool{}, activityTime: time.Now()}
 	go s.acceptWorkers(listener)
 	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && s.hasLockFile(own.lock); {

@@ -18,7 +18,9 @@ const (
 	socketName        = "agent.socket"
 	// lockName is the file that the running agent has locked. It contains the process ID.
 	lockName = "agent.pid"
-	logName  = "agent.log"
+	// supervisedName exists if the last agent ran in the foreground, so that a service manager probably restarts it.
+	supervisedName = "agent.supervised"
+	logName        = "agent.log"
 )
 
 var errRunning = errors.New("another agent is running")

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
@@ -157,6 +158,9 @@ func (s *session) watchWorker() error {
 		case <-ticks:
 		}
 		state.AgentHeartbeatCount.Add(1)
+		if state.NewestRequest.Load() != 0 { // The worker omits the notification if it has overwritten this word.
+			_, _ = s.notifications.Write(binary.NativeEndian.AppendUint64(nil, 1))
+		}
 		s.worker.ReleaseIdleDatabases()
 		hasFiles, err := s.worker.CheckFiles()
 		if err != nil {

@@ -19,23 +19,28 @@ import (
 // InheritedFlag is the flag of `picket agent` that sets Options.InheritsEndpoint.
 const InheritedFlag = "inherit-endpoint"
 
+// restartTimeout is how long StartDetached leaves the start to a service manager.
+const restartTimeout = 10 * time.Second
+
 // StartDetached returns once an agent listens in options.Directory, and starts one if necessary. Any number of processes may call it at once.
 func StartDetached(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithTimeout(ctx, engineabi.AgentTimeoutSeconds*time.Second)
 	defer cancel()
-	for {
-		created, err := createEndpoint(options.Directory)
-		if err == nil {
-			defer created.closeFiles()
-			return startProcess(created, options)
-		} else if !errors.Is(err, errRunning) {
-			return err
+	supervisedPath := filepath.Join(options.Directory, supervisedName)
+	for startTime := time.Now(); ; {
+		if _, err := os.Stat(supervisedPath); err != nil || time.Since(startTime) > restartTimeout {
+			if created, err := createEndpoint(options.Directory); err == nil {
+				defer created.closeFiles()
+				return errors.Join(os.RemoveAll(supervisedPath), startProcess(created, options))
+			} else if !errors.Is(err, errRunning) {
+				return err
+			}
 		}
 		if socket, err := new(net.Dialer).DialContext(ctx, "unixpacket", filepath.Join(options.Directory, socketName)); err == nil {
 			return socket.Close()
 		}
 		if clock.Sleep(ctx, pollInterval) != nil {
-			return fmt.Errorf("%w, but has accepted no connection for %d s", err, engineabi.AgentTimeoutSeconds)
+			return fmt.Errorf("%w in %q, but has accepted no connection for %d s", errRunning, options.Directory, engineabi.AgentTimeoutSeconds)
 		}
 	}
 }

@@ -212,7 +212,7 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 		d.state.Status.Or(engineabi.StatusUnsettled)
 		d.state.Status.Add(engineabi.StatusGenerationUnit)
 	} else if err == nil {
-		d.publishOwnershipLocked()
+		d.publishCommitLocked()
 	}
 	return err
 }

@@ -90,11 +90,17 @@ func (d *Database) publishOwnershipLocked() {
 	if d.lineage != nil {
 		shared.LineageID = d.lineage.recordMark(mark)
 	}
-	if !d.tracksSchema.Load() || d.GetFailure() != nil {
+}
+
+// publishCommitLocked follows each commit, under commitMutex.
+func (d *Database) publishCommitLocked() {
+	if d.publishOwnershipLocked(); !d.tracksSchema.Load() {
 		return
 	}
+	shared := &d.state.Ownership
 	var cookie [4]byte
-	if d.volume.PeekAt(cookie[:], btree.SchemaCookieOffset) && binary.BigEndian.Uint32(cookie[:]) != shared.SchemaCookie {
+	isRead := d.volume.PeekAt(cookie[:], btree.SchemaCookieOffset) || readPadded(d.volume, cookie[:], btree.SchemaCookieOffset) == nil
+	if isRead && binary.BigEndian.Uint32(cookie[:]) != shared.SchemaCookie {
 		// After a failed read the hash matches no schema, so a reopen needs a higher cookie.
 		schema, _ := d.readSchema()
 		shared.SchemaCookie, shared.SchemaHash, shared.Encoding = binary.BigEndian.Uint32(cookie[:]), schema.Hash, max(schema.Encoding, shared.Encoding)

@@ -61,6 +61,7 @@ func (d *Database) runSettlement() (err error) {
 		return err
 	}
 	if isStored {
+		d.publishCommitLocked()
 		d.publishVolume() // Every older snapshot is interrupted.
 	}
 	d.unsettledCommit = nil

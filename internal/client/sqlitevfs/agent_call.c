@@ -1,16 +1,12 @@
 // Carries a request to the agent through the memory of a channel.
-#include <errno.h>
 #include <linux/futex.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/param.h>
 #include <sys/syscall.h>
-#include <time.h>
 #include <unistd.h>
 
 #include "agent.h"
-
-enum { POLL_MILLISECONDS = 50 };
 
 static int get_request_index(int operation) {
     return operation == OP_REPORT_SCAN     ? SCAN_REQUEST_INDEX
@@ -63,37 +59,18 @@ void picket_start_agent_request(picket_channel *channel, picket_request *request
     }
 }
 
-// Counts timeouts instead of time, so that a pause of this process is not taken for the agent's.
+// The heartbeat thread closes the session before it ends all waits, so one side sees the other.
 static bool wait_for_agent(picket_session *session, uint32_t *word) {
-    picket_session_state *state = &session->memory->state;
-    uint32_t heartbeat_count = 0;
     COMPARE_AND_SWAP(*word, &(uint32_t){AGENT_REQUEST_PENDING}, AGENT_REQUEST_AWAITED);
-    for (int silent_milliseconds = 0; LOAD(*word) != AGENT_REQUEST_COMPLETE;) {
-        struct timespec deadline; // It is absolute, because signals may arrive more often.
-        clock_gettime(CLOCK_MONOTONIC, &deadline);
-        deadline.tv_nsec += POLL_MILLISECONDS * 1000000;
-        deadline = (struct timespec){deadline.tv_sec + deadline.tv_nsec / 1000000000,
-                                     deadline.tv_nsec % 1000000000};
-        while (syscall(SYS_futex, word, FUTEX_WAIT_BITSET, AGENT_REQUEST_AWAITED, &deadline, NULL,
-                       FUTEX_BITSET_MATCH_ANY) != 0 &&
-               errno == EINTR) {
-        }
-        if (LOAD(*word) == AGENT_REQUEST_COMPLETE) {
-            break;
-        }
-        uint32_t count = LOAD(state->agent_heartbeat_count);
-        silent_milliseconds =
-            count != heartbeat_count ? 0 : silent_milliseconds + POLL_MILLISECONDS;
-        heartbeat_count = count;
-        if (picket_poll_closure(session, 0) ||
-            silent_milliseconds >= AGENT_TIMEOUT_SECONDS * 1000) {
-            STORE(state->status, SESSION_CLOSED);
-            return LOAD(*word) == AGENT_REQUEST_COMPLETE;
-        }
-        // The thread that was to notify may have been cancelled, or the queue overwritten.
-        syscall(SYS_write, session->notifier, &(uint64_t){1}, sizeof(uint64_t));
+    while (LOAD(*word) == AGENT_REQUEST_AWAITED &&
+           LOAD(session->memory->state.status) != SESSION_CLOSED) {
+        syscall(SYS_futex, word, FUTEX_WAIT, AGENT_REQUEST_AWAITED, NULL);
     }
-    return true;
+    bool is_complete = LOAD(*word) == AGENT_REQUEST_COMPLETE;
+    if (!is_complete) { // The word may have been overwritten too.
+        STORE(session->memory->state.status, SESSION_CLOSED);
+    }
+    return is_complete;
 }
 
 void picket_finish_agent_request(picket_channel *channel, picket_request *request) {

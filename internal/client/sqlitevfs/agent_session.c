@@ -1,5 +1,6 @@
 // The sessions of this process with the agent, one for each configuration, and their channels.
 #define _GNU_SOURCE
+#include <linux/futex.h>
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
@@ -8,6 +9,7 @@
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "agent.h"
@@ -23,7 +25,7 @@ static pthread_mutex_t connect_mutex, mutex;
 
 // Inherited files and stale pointers can still access the used channels. They find SESSION_CLOSED.
 static void disconnect_session(picket_session *session) {
-    session->is_connected = false;
+    session->is_connected = session->has_thread = false;
     char *cache = __atomic_exchange_n(&session->cache_memory, NULL, __ATOMIC_SEQ_CST);
     if (cache != NULL) {
         munmap(cache, session->reply.cache_size);
@@ -89,13 +91,34 @@ static void collect_session_locked(picket_session *session) {
     }
 }
 
-// The thread ends with the last connection, so that it keeps no process from exiting.
+static void end_waits_locked(picket_session *session) {
+    for (int index = 0; index < session->channel_count * REQUESTS_PER_CHANNEL; index++) {
+        picket_channel_memory *channel = &session->memory->channels[index / REQUESTS_PER_CHANNEL];
+        uint32_t *word = &channel->requests[index % REQUESTS_PER_CHANNEL].state;
+        COMPARE_AND_SWAP(*word, &(uint32_t){AGENT_REQUEST_AWAITED}, AGENT_REQUEST_PENDING);
+        syscall(SYS_futex, word, FUTEX_WAKE, 1); // The agent may have ended before its own wake-up.
+    }
+}
+
+// The thread ends with the last connection, so that it keeps no process from exiting. It counts
+// intervals instead of time, so that a pause of this process is not taken for the agent's.
 static void *send_heartbeats(void *argument) {
     picket_session *session = argument;
+    picket_session_state *state = &session->memory->state;
+    uint32_t agent_count = 0, silent_milliseconds = 0;
     for (bool is_needed = true; is_needed;) {
-        __atomic_fetch_add(&session->memory->state.worker_heartbeat_count, 1, __ATOMIC_RELAXED);
+        __atomic_fetch_add(&state->worker_heartbeat_count, 1, __ATOMIC_RELAXED);
+        if (LOAD(state->agent_heartbeat_count) != agent_count) {
+            agent_count = LOAD(state->agent_heartbeat_count);
+            silent_milliseconds = 0;
+        } else if ((silent_milliseconds += HEARTBEAT_MILLISECONDS) > AGENT_TIMEOUT_SECONDS * 1000) {
+            STORE(state->status, SESSION_CLOSED);
+        }
         bool is_closed = picket_poll_closure(session, HEARTBEAT_MILLISECONDS);
         pthread_mutex_lock(&mutex);
+        if (is_closed) {
+            end_waits_locked(session);
+        }
         is_needed = session->has_thread = !is_closed && session->user_count > 0;
         collect_session_locked(session);
         pthread_mutex_unlock(&mutex);
@@ -215,7 +238,7 @@ void picket_close_channel(picket_channel *channel) {
 // channel cannot take that request.
 bool picket_set_waiting(picket_channel *channel, bool is_waiting) {
     pthread_mutex_lock(&mutex);
-    bool is_changed = channel->session->is_connected && channel->is_waiting != is_waiting;
+    bool is_changed = !is_waiting || (channel->session->has_thread && !channel->is_waiting);
     if (is_changed) {
         channel->is_waiting = is_waiting;
         channel->session->user_count += is_waiting ? 1 : -1;
