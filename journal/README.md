@@ -66,6 +66,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A private WAL index for each connection](private-wal-index.md)
 - [Review of the purge, the erasure and the watermark](purge-and-watermark-review.md)
 - [Readers without a lease](readers.md)
+- [Reopening a connection](reopen.md)
 - [One recovery in place of accepted losses](recovery.md)
 - [A data directory that later releases must open](release-fixture.md)
 - [The rates of repair and scrubbing](repair-rates.md)
