@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/activity"
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -33,13 +34,13 @@ type AsyncFetch struct {
 // If it returns true, it calls waiter exactly once, possibly before it returns. That promises nothing:
 // the waiter looks in the cache, and uses ReadAt if that fails.
 func (v *Volume) StartFetch(pending *AsyncFetch, offset int64, size int, waiter FetchWaiter, batch *transport.SendBatch) (isStarted bool) {
-	r, missed := v.reader, blockRange{uint64(offset / blockSize), uint64(offset+int64(size)+blockSize-1) / blockSize}
+	r, missed := v.reader, blockset.Range{First: uint64(offset / blockSize), End: uint64(offset+int64(size)+blockSize-1) / blockSize}
 	starter, isStarter := v.session.(readStarter)
-	if !isStarter || v.isClosed.Load() || offset < blockSize || missed.end > min(v.findTransfer(missed.first).end, v.state.countBlocks()) ||
-		!r.readAhead.needsOwnRequest(missed.first) {
+	if !isStarter || v.isClosed.Load() || offset < blockSize || missed.End > min(v.findTransfer(missed.First).End, v.state.countBlocks()) ||
+		!r.readAhead.needsOwnRequest(missed.First) {
 		return false
 	}
-	blocks := blockSet{blockRange: r.readAhead.recordMiss(missed)}
+	blocks := blockset.Set{Range: r.readAhead.recordMiss(missed)}
 	if pending.read.Receive == nil {
 		pending.read.Receive, pending.scratch = pending.receiveBlocks, make([]byte, blockSize)
 	}
@@ -64,7 +65,7 @@ func (f *AsyncFetch) readMemtableAndUnlock() (needsReplica bool) {
 		return false
 	}
 	if len(f.pending) == 0 {
-		f.reader.counters.cacheMisses.Add(uint64(f.missed.getCount()))
+		f.reader.counters.cacheMisses.Add(uint64(f.missed.GetCount()))
 	}
 	return len(f.pending) > 0
 }
@@ -93,7 +94,7 @@ func (f *AsyncFetch) finishAndUnlock(reply *wire.BlockRange) {
 	defer r.state.mutex.Unlock()
 	if reply != nil && f.completeBlocks(f.getPendingBlocks(), reply) == nil {
 		f.wait.FinishFetch()
-		r.counters.cacheMisses.Add(uint64(f.missed.getCount()))
+		r.counters.cacheMisses.Add(uint64(f.missed.GetCount()))
 		r.counters.countFetch(len(reply.Checksums))
 	} else {
 		f.wait.FinishWait() // ReadAt counts the miss.

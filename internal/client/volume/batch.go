@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -55,7 +56,7 @@ func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint6
 		for index, shardCursor := range createCursors(layout, source, blockCount) {
 			shard := placement.ShardIndex(index)
 			hasChanges := len(shardCursor.changes) > 0 || len(shardCursor.chunks) > 0
-			isShrunk := hasShardBlocks(layout, shard, blockRange{blockCount, placement.CountBlocks(source.maxSize)})
+			isShrunk := hasShardBlocks(layout, shard, blockset.Range{First: blockCount, End: placement.CountBlocks(source.maxSize)})
 			if source.position.LSN <= shardVersions[shard] || !hasChanges && !isShrunk {
 				continue
 			}
@@ -64,7 +65,7 @@ func planBatches(layout placement.Layout, layers []*layer, shardVersions []uint6
 			}
 			// A shard that is or was empty depends on no earlier content, so replicas that have lost it can take the batch.
 			// The others erase that content.
-			if !hasShardBlocks(layout, shard, blockRange{0, min(blockCount, placement.CountBlocks(source.minSize))}) {
+			if !hasShardBlocks(layout, shard, blockset.Range{First: 0, End: min(blockCount, placement.CountBlocks(source.minSize))}) {
 				plans[shard].base = 0
 			}
 			plans[shard].cursors = append(plans[shard].cursors, shardCursor)
@@ -93,13 +94,13 @@ func createCursors(layout placement.Layout, source *layer, blockCount uint64) []
 	return cursors
 }
 
-func hasShardBlocks(layout placement.Layout, shard placement.ShardIndex, blocks blockRange) bool {
-	if blocks.end <= blocks.first {
+func hasShardBlocks(layout placement.Layout, shard placement.ShardIndex, blocks blockset.Range) bool {
+	if blocks.End <= blocks.First {
 		return false
 	}
 	shardCount := uint64(layout.ShardCount)
-	stripeDistance := (uint64(shard) + shardCount - uint64(layout.GetShard(blocks.first))) % shardCount
-	return layout.GetStripe(blocks.first)+stripeDistance <= layout.GetStripe(blocks.end-1)
+	stripeDistance := (uint64(shard) + shardCount - uint64(layout.GetShard(blocks.First))) % shardCount
+	return layout.GetStripe(blocks.First)+stripeDistance <= layout.GetStripe(blocks.End-1)
 }
 
 // batchWriter writes the batches of checkpoints and bulk loads to the shards.
@@ -262,7 +263,7 @@ func (w *batchWriter) takeNextBlock(ctx context.Context, plan *batchPlan, change
 // from the spill file if the chunk is one run of blocks, and the file's copy has the chunk's checksum.
 func (w *batchWriter) readNextChunk(ctx context.Context, current *cursor) ([]change, error) {
 	reference := current.chunks[0]
-	blocks := blockRange{reference.firstBlock, reference.lastBlock + 1}
+	blocks := blockset.Range{First: reference.firstBlock, End: reference.lastBlock + 1}
 	buildChunk := func(file io.ReaderAt) ([]byte, error) {
 		if current.buffer == nil {
 			current.buffer = w.manager.acquireBuffer()
@@ -276,7 +277,7 @@ func (w *batchWriter) readNextChunk(ctx context.Context, current *cursor) ([]cha
 		}
 		return decodeDeltas(payload, nil)
 	}
-	if current.spill != nil && blocks.getCount() <= w.manager.limits.TransferBlockCount {
+	if current.spill != nil && blocks.GetCount() <= w.manager.limits.TransferBlockCount {
 		if payload, err := buildChunk(current.spill); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
 			return decodeDeltas(payload, nil)
 		}

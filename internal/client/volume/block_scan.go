@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -24,8 +25,8 @@ type BlockScanner struct{ *Volume }
 
 // ReadBlocks stores the content of the ascending blocks consecutively in data.
 func (s BlockScanner) ReadBlocks(ctx context.Context, blocks []uint64, data []byte) error {
-	all := blockSet{list: blocks}
-	return s.visitBlocks(ctx, blocks, func(block uint64, content []byte) { copy(data[all.countBelow(block)*blockSize:], content) })
+	all := blockset.Set{List: blocks}
+	return s.visitBlocks(ctx, blocks, func(block uint64, content []byte) { copy(data[all.CountBelow(block)*blockSize:], content) })
 }
 
 // visitBlocks calls visit concurrently.
@@ -38,8 +39,8 @@ func (s BlockScanner) visitBlocks(ctx context.Context, blocks []uint64, visit bl
 			if err := cmp.Or(readerCtx.Err(), s.checkOpen()); err != nil {
 				return err
 			}
-			if err := s.reader.fetchBlocks(request, request.blockRange, fetchUncached, visit); err != nil {
-				return fmt.Errorf("read database %q at block %d: %w", s.name, request.first, err)
+			if err := s.reader.fetchBlocks(request, request.Range, fetchUncached, visit); err != nil {
+				return fmt.Errorf("read database %q at block %d: %w", s.name, request.First, err)
 			}
 			return nil
 		})
@@ -48,23 +49,23 @@ func (s BlockScanner) visitBlocks(ctx context.Context, blocks []uint64, visit bl
 }
 
 // planRequests returns a range for each long run of the ascending blocks, and lists by shard for the others.
-func (s BlockScanner) planRequests(blocks []uint64) (requests []blockSet) {
+func (s BlockScanner) planRequests(blocks []uint64) (requests []blockset.Set) {
 	scattered := make([][]uint64, s.layout.ShardCount)
 	for len(blocks) > 0 {
-		run, limit := blockRange{blocks[0], blocks[0] + 1}, s.findTransfer(blocks[0]).end
-		for run.end < limit && run.getCount() < len(blocks) && blocks[run.getCount()] == run.end {
-			run.end++
+		run, limit := blockset.Range{First: blocks[0], End: blocks[0] + 1}, s.findTransfer(blocks[0]).End
+		for run.End < limit && run.GetCount() < len(blocks) && blocks[run.GetCount()] == run.End {
+			run.End++
 		}
-		if shard := s.layout.GetShard(run.first); run.getCount() < wire.MaxListedBlockCount/4 {
-			scattered[shard] = append(scattered[shard], blocks[:run.getCount()]...)
+		if shard := s.layout.GetShard(run.First); run.GetCount() < wire.MaxListedBlockCount/4 {
+			scattered[shard] = append(scattered[shard], blocks[:run.GetCount()]...)
 		} else {
-			requests = append(requests, blockSet{blockRange: run})
+			requests = append(requests, blockset.Set{Range: run})
 		}
-		blocks = blocks[run.getCount():]
+		blocks = blocks[run.GetCount():]
 	}
 	for _, shardBlocks := range scattered {
 		for list := range slices.Chunk(shardBlocks, wire.MaxListedBlockCount) {
-			requests = append(requests, blockSet{blockRange{list[0], list[len(list)-1] + 1}, list})
+			requests = append(requests, blockset.WrapList(list))
 		}
 	}
 	return requests
@@ -77,17 +78,17 @@ func (s BlockScanner) ReadChecksums(ctx context.Context, firstBlock uint64, chec
 	readers.SetLimit(scanConcurrency)
 	stripeSize, end := uint64(s.layout.StripeBlockCount), firstBlock+uint64(len(checksums))
 	for next := firstBlock; next < end && readerCtx.Err() == nil; {
-		blocks := blockRange{next, min(end, next+wire.MaxListedChecksumCount, next-next%stripeSize+stripeSize)}
+		blocks := blockset.Range{First: next, End: min(end, next+wire.MaxListedChecksumCount, next-next%stripeSize+stripeSize)}
 		readers.Go(func() (err error) {
 			defer panics.Capture(&err)
-			return s.readStripeChecksums(readerCtx, blocks, checksums[blocks.first-firstBlock:blocks.end-firstBlock])
+			return s.readStripeChecksums(readerCtx, blocks, checksums[blocks.First-firstBlock:blocks.End-firstBlock])
 		})
-		next = blocks.end
+		next = blocks.End
 	}
 	return cmp.Or(readers.Wait(), ctx.Err())
 }
 
-func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockRange, checksums []uint64) error {
+func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockset.Range, checksums []uint64) error {
 	content := s.state.takeSealedSnapshot()
 	defer s.state.releaseSnapshot()
 	copy(checksums, s.listPinnedChecksums(ctx, blocks, &content))
@@ -95,7 +96,7 @@ func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockRange
 	defer chunks.releaseSlot()
 	for _, sealed := range content.sealedLayers {
 		for offset := range checksums {
-			if latest, err := chunks.findChange(sealed, blocks.first+uint64(offset)); err != nil {
+			if latest, err := chunks.findChange(sealed, blocks.First+uint64(offset)); err != nil {
 				return err
 			} else if latest != nil {
 				checksums[offset] = latest.Checksum
@@ -105,25 +106,25 @@ func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockRange
 	var unknownBlocks []uint64
 	for offset, checksum := range checksums {
 		if checksums[offset] ^= s.checksumSeed; checksum == 0 {
-			unknownBlocks = append(unknownBlocks, blocks.first+uint64(offset))
+			unknownBlocks = append(unknownBlocks, blocks.First+uint64(offset))
 		}
 	}
 	return s.visitBlocks(ctx, unknownBlocks, func(block uint64, content []byte) {
-		checksums[block-blocks.first] = delta.ComputeChecksum(0, block, content)
+		checksums[block-blocks.First] = delta.ComputeChecksum(0, block, content)
 	})
 }
 
 // listPinnedChecksums returns nil if the shard is empty at the checkpoint, or no replica answers.
 // The caller then reads the blocks, which repeats its requests, replaces a lost pin and reports a lasting failure.
-func (s BlockScanner) listPinnedChecksums(ctx context.Context, blocks blockRange, content *snapshot) []uint64 {
-	shard := s.layout.GetShard(blocks.first)
+func (s BlockScanner) listPinnedChecksums(ctx context.Context, blocks blockset.Range, content *snapshot) []uint64 {
+	shard := s.layout.GetShard(blocks.First)
 	pin, release, err := s.follower.BorrowPin(ctx, shard)
 	if err != nil {
 		return nil
 	}
 	defer release()
 	checksums, _ := pin.ListChecksums(ctx, quorum.BlockRead{
-		FirstBlock: blocks.first, BlockCount: blocks.getCount(), MinVersion: content.checkpoint.GetShardVersion(shard), MaxVersion: content.head.LSN,
+		FirstBlock: blocks.First, BlockCount: blocks.GetCount(), MinVersion: content.checkpoint.GetShardVersion(shard), MaxVersion: content.head.LSN,
 	})
 	return checksums
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/shardclient"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -55,7 +56,7 @@ func (s *committedState) takeSealedSnapshot() snapshot {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.memtable.sealLayers()
-	return s.memtable.takeSnapshot(blockSet{}, nil)
+	return s.memtable.takeSnapshot(blockset.Set{}, nil)
 }
 
 func (s *committedState) releaseSnapshot() {

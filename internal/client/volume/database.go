@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/activity"
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -33,8 +34,6 @@ func (d *database) checkOpen() error {
 }
 
 // findTransfer returns the largest request that includes block. It is aligned, and within one stripe.
-func (d *database) findTransfer(block uint64) blockRange {
-	stripeBlockCount, transferBlockCount := uint64(d.layout.StripeBlockCount), uint64(d.manager.limits.TransferBlockCount)
-	stripeFirst, transferFirst := block-block%stripeBlockCount, block-block%transferBlockCount
-	return blockRange{max(stripeFirst, transferFirst), min(stripeFirst+stripeBlockCount, transferFirst+transferBlockCount)}
+func (d *database) findTransfer(block uint64) blockset.Range {
+	return blockset.FindTransfer(d.layout, d.manager.limits.TransferBlockCount, block)
 }

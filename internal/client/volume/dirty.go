@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 )
 
 // dirtyBlocks holds the blocks that a transaction wrote. Each is either in memory or in the spill file.
@@ -92,7 +94,7 @@ func (d *dirtyBlocks) spillBlocks() error {
 	buffer := d.manager.runPool.Get().(*spillRun)
 	defer d.manager.runPool.Put(buffer)
 	defer d.dropBuffered(d.spill.hasBlock)
-	var spilled []blockRange
+	var spilled []blockset.Range
 	for remaining := d.buffered; len(remaining) > 0; {
 		first, run := remaining[0].index, buffer[:0]
 		for next := first; len(remaining) > 0 && remaining[0].index == next && len(run) < len(buffer); next++ {
@@ -101,7 +103,7 @@ func (d *dirtyBlocks) spillBlocks() error {
 		if err := d.spill.writeBlocks(d.manager.temporaryDirectory, first, run); err != nil {
 			return err
 		}
-		spilled = append(spilled, blockRange{first, first + uint64(len(run)/blockSize)})
+		spilled = append(spilled, blockset.Range{First: first, End: first + uint64(len(run)/blockSize)})
 	}
 	d.preuploader.uploadCompleteRanges(spilled)
 	return nil
@@ -168,7 +170,7 @@ func (d *dirtyBlocks) visitBlocks(indexes []uint64, visit blockVisitor) error {
 			for count < len(indexes) && indexes[count] == first+uint64(count) && d.spill.hasBlock(indexes[count]) {
 				count++
 			}
-			if err := d.manager.visitFileBlocks(d.spill.file, blockRange{first, first + uint64(count)}, visit); err != nil {
+			if err := d.manager.visitFileBlocks(d.spill.file, blockset.Range{First: first, End: first + uint64(count)}, visit); err != nil {
 				return err
 			}
 		}

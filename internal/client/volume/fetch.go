@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -27,7 +28,7 @@ const (
 
 // fetchBlocks reads and verifies blocks, caches them as mode says, and passes
 // them to receive. It skips the blocks from the end of the volume on. The blocks outside missed count as prefetched.
-func (r *reader) fetchBlocks(blocks blockSet, missed blockRange, mode fetchMode, receive func(block uint64, content []byte)) error {
+func (r *reader) fetchBlocks(blocks blockset.Set, missed blockset.Range, mode fetchMode, receive func(block uint64, content []byte)) error {
 	scratch := r.manager.blockPool.Get().(*[blockSize]byte)
 	defer r.manager.blockPool.Put(scratch)
 	for attemptCount := 1; ; attemptCount++ {
@@ -47,9 +48,9 @@ func (r *reader) fetchBlocks(blocks blockSet, missed blockRange, mode fetchMode,
 // fetch is one attempt to read blocks as of a snapshot.
 type fetch struct {
 	reader *reader
-	blocks blockSet
+	blocks blockset.Set
 	snapshot
-	missed  blockRange
+	missed  blockset.Range
 	mode    fetchMode
 	receive func(block uint64, content []byte)
 	scratch []byte
@@ -72,17 +73,17 @@ func (f *fetch) readBlocks() error {
 }
 
 func (f *fetch) getShardVersion() uint64 {
-	return f.checkpoint.GetShardVersion(f.reader.layout.GetShard(f.blocks.first))
+	return f.checkpoint.GetShardVersion(f.reader.layout.GetShard(f.blocks.First))
 }
 
 // readMemtable completes the blocks whose whole content is in the memtable, and leaves the others pending.
 func (f *fetch) readMemtable() error {
 	f.pending = slices.Grow(f.pending[:0], len(f.activeChanges))
 	for offset := range f.activeChanges {
-		f.pending = append(f.pending, pendingBlock{index: f.blocks.getBlock(offset)})
+		f.pending = append(f.pending, pendingBlock{index: f.blocks.GetBlock(offset)})
 	}
 	err := f.addOlderChanges(func(offset int) (*change, error) { return f.activeChanges[offset], nil })
-	chunks := chunkFinder{chunkStore: f.reader.getChunkStore(), isSpeculative: f.mode == fetchAhead, isScattered: f.blocks.list != nil}
+	chunks := chunkFinder{chunkStore: f.reader.getChunkStore(), isSpeculative: f.mode == fetchAhead, isScattered: f.blocks.List != nil}
 	defer chunks.releaseSlot()
 	for index := len(f.sealedLayers) - 1; index >= 0 && err == nil; index-- {
 		err = f.addOlderChanges(func(offset int) (*change, error) {
@@ -116,22 +117,22 @@ func (f *fetch) addOlderChanges(findChange func(offset int) (*change, error)) er
 }
 
 // getPendingBlocks includes the blocks between the pending ones, unless the fetch is of scattered blocks.
-func (f *fetch) getPendingBlocks() blockSet {
-	blocks := blockSet{blockRange: blockRange{f.pending[0].index, f.pending[len(f.pending)-1].index + 1}}
-	if f.blocks.list != nil {
+func (f *fetch) getPendingBlocks() blockset.Set {
+	blocks := blockset.Set{Range: blockset.Range{First: f.pending[0].index, End: f.pending[len(f.pending)-1].index + 1}}
+	if f.blocks.List != nil {
 		for _, block := range f.pending {
-			blocks.list = append(blocks.list, block.index)
+			blocks.List = append(blocks.List, block.index)
 		}
 	}
 	return blocks
 }
 
 // buildRead returns the request for blocks, which is a result of getPendingBlocks.
-func (f *fetch) buildRead(blocks blockSet, minVersion uint64) quorum.BlockRead {
+func (f *fetch) buildRead(blocks blockset.Set, minVersion uint64) quorum.BlockRead {
 	return quorum.BlockRead{
-		FirstBlock: blocks.first,
-		BlockCount: blocks.getCount(),
-		Blocks:     blocks.list,
+		FirstBlock: blocks.First,
+		BlockCount: blocks.GetCount(),
+		Blocks:     blocks.List,
 		MinVersion: minVersion,
 		MaxVersion: f.head.LSN,
 		IsPrefetch: f.mode != fetchOnDemand,
@@ -139,9 +140,9 @@ func (f *fetch) buildRead(blocks blockSet, minVersion uint64) quorum.BlockRead {
 }
 
 // completeBlocks completes the pending blocks of which reply, the answer to a request for blocks, has a valid copy.
-func (f *fetch) completeBlocks(blocks blockSet, reply *wire.BlockRange) error {
+func (f *fetch) completeBlocks(blocks blockset.Set, reply *wire.BlockRange) error {
 	f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
-		offset := blocks.countBelow(block.index)
+		offset := blocks.CountBelow(block.index)
 		return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
 	})
 	if len(f.pending) > 0 {
@@ -154,7 +155,7 @@ func (f *fetch) completeBlocks(blocks blockSet, reply *wire.BlockRange) error {
 func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 	r := f.reader
 	blocks := f.getPendingBlocks()
-	r.counters.countFetch(blocks.getCount())
+	r.counters.countFetch(blocks.GetCount())
 	err := r.session.ReadBlocks(ctx, f.buildRead(blocks, minVersion), func(reply *wire.BlockRange) error {
 		if f.mode == fetchAhead {
 			r.state.cache.WaitForMemory(len(f.pending))
@@ -196,7 +197,7 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 // cacheBlockLocked gives priority to a block in f.missed. It omits a block that a commit has changed since the snapshot.
 func (f *fetch) cacheBlockLocked(block uint64, content []byte, priority blockcache.Priority) {
 	if r := f.reader; !r.isClosed.Load() && r.state.memtable.isUnchangedSince(block, f.head.LSN) {
-		if block < f.missed.first || block >= f.missed.end {
+		if block < f.missed.First || block >= f.missed.End {
 			priority = blockcache.Prefetched
 		}
 		r.state.cache.Put(r.state.getKey(block), content, priority)

@@ -3,6 +3,7 @@ package volume
 import (
 	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -36,8 +37,8 @@ func (v *Volume) GetLookupWindow(pageSize int) int {
 func listPageBlocks(pageSize int, pageIndexes []uint32) []uint64 {
 	pages, blocks := pageList{pageSize: uint64(pageSize), pageIndexes: pageIndexes}, make([]uint64, 0, len(pageIndexes))
 	for index := range pageIndexes {
-		for page := pages.getBlocks(index); page.first < page.end; page.first++ {
-			blocks = append(blocks, page.first)
+		for page := pages.getBlocks(index); page.First < page.End; page.First++ {
+			blocks = append(blocks, page.First)
 		}
 	}
 	return blocks
@@ -71,11 +72,11 @@ func (v *Volume) StartPrefetch(offset, size int64) {
 	first := uint64(offset / blockSize)
 	end := first + uint64(min(r.getCacheShare(), maxPrefetchBlockCount))
 	if expectedEnd := uint64(offset+size+blockSize-1) / blockSize; expectedEnd <= end {
-		r.expectedBlocks, end = blockRange{first, expectedEnd}, expectedEnd
+		r.expectedBlocks, end = blockset.Range{First: first, End: expectedEnd}, expectedEnd
 	}
-	for block := first; block < end && !v.isClosed.Load(); block = v.findTransfer(block).end {
+	for block := first; block < end && !v.isClosed.Load(); block = v.findTransfer(block).End {
 		if !r.isCachedOrRequestedLocked(block) {
-			r.startReadAheadLocked(blockRange{block, min(end, v.findTransfer(block).end)}, v.manager.readAheadSlots)
+			r.startReadAheadLocked(blockset.Range{First: block, End: min(end, v.findTransfer(block).End)}, v.manager.readAheadSlots)
 		}
 	}
 }

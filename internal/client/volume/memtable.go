@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -171,14 +172,14 @@ type snapshot struct {
 
 // takeSnapshot pins the memtable until releaseSnapshot. The blocks from the end of the volume on are left out.
 // The snapshot may reuse buffer, whose elements must be nil up to its capacity.
-func (o *memtable) takeSnapshot(blocks blockSet, buffer []*change) snapshot {
+func (o *memtable) takeSnapshot(blocks blockset.Set, buffer []*change) snapshot {
 	o.snapshotCount++
-	count := blocks.countBelow(placement.CountBlocks(o.head.Size))
+	count := blocks.CountBelow(placement.CountBlocks(o.head.Size))
 	activeChanges := slices.Grow(buffer[:0], count)[:count]
 	if o.activeLayer != nil {
 		latestChanges := o.activeLayer.getLatestChanges()
 		for offset := range activeChanges {
-			activeChanges[offset] = latestChanges[blocks.getBlock(offset)]
+			activeChanges[offset] = latestChanges[blocks.GetBlock(offset)]
 		}
 	}
 	return snapshot{checkpoint: o.checkpoint, head: o.head, sealedLayers: o.sealedLayers, activeChanges: activeChanges}
@@ -206,11 +207,6 @@ func (h history) applyChanges(content []byte) {
 		applied.Apply(content)
 	}
 }
-
-// blockRange is the blocks in [first, end).
-type blockRange struct{ first, end uint64 }
-
-func (r blockRange) getCount() int { return int(r.end - r.first) }
 
 func recoverMemtable(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (memtable, error) {
 	recovered := memtable{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}

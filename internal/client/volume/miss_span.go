@@ -1,6 +1,10 @@
 package volume
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
+)
 
 const (
 	// maxSpanBlockCount keeps a widened request in the traffic class of point reads.
@@ -42,10 +46,10 @@ func (s *missSpan) recordRead(block uint64, isMiss bool) {
 }
 
 // widenBlocks returns the blocks to request for the miss that was recorded last, within limit.
-func (s *missSpan) widenBlocks(blocks, limit blockRange) blockRange {
-	if s.score < minSpanScore || blocks.first != s.origin {
+func (s *missSpan) widenBlocks(blocks, limit blockset.Range) blockset.Range {
+	if s.score < minSpanScore || blocks.First != s.origin {
 		return blocks
 	}
 	beforeCount, afterCount := slices.Max(s.beforeCounts[:]), slices.Max(s.afterCounts[:])
-	return blockRange{s.origin - min(beforeCount, s.origin-limit.first), max(blocks.end, min(s.origin+afterCount+1, limit.end))}
+	return blockset.Range{First: s.origin - min(beforeCount, s.origin-limit.First), End: max(blocks.End, min(s.origin+afterCount+1, limit.End))}
 }

@@ -2,6 +2,8 @@ package volume
 
 import (
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 )
 
 // The measurements behind these limits are in journal/client-reads.md.
@@ -36,7 +38,7 @@ type missHistory struct {
 	// candidates are the first blocks of the extents in countsByExtent that may not be queued.
 	candidates []uint64
 	// lastExtent is that of the previous miss, and runLength the number of consecutive misses in it.
-	lastExtent blockRange
+	lastExtent blockset.Range
 	runLength  int
 	// lookaheadEnd is the end of the last extent that a single miss has queued.
 	lookaheadEnd        uint64
@@ -45,24 +47,24 @@ type missHistory struct {
 }
 
 // countMiss reports whether this miss makes extent hot.
-func (h *missHistory) countMiss(extent blockRange, weight int) (isHot bool) {
+func (h *missHistory) countMiss(extent blockset.Range, weight int) (isHot bool) {
 	if h.runLength++; extent != h.lastExtent {
 		h.lastExtent, h.runLength = extent, 1
 	}
 	if h.countsByExtent == nil || len(h.countsByExtent) >= maxMissedExtentCount {
 		h.countsByExtent, h.countedMissCount, h.weightedMissCount, h.candidates, h.queue = map[uint64]uint8{}, 0, 0, nil, nil
 	}
-	count := int(h.countsByExtent[extent.first])
+	count := int(h.countsByExtent[extent.First])
 	// One lookup often misses twice in an extent: in an interior page and its leaf, or in a leaf and its overflow page.
 	if h.runLength == 2 || count == hotExtentMissCount {
 		return false
 	}
 	if count == 0 {
-		h.candidates = append(h.candidates, extent.first)
+		h.candidates = append(h.candidates, extent.First)
 	}
 	h.countedMissCount++
 	h.weightedMissCount += weight
-	h.countsByExtent[extent.first] = uint8(min(count+weight, hotExtentMissCount-1))
+	h.countsByExtent[extent.First] = uint8(min(count+weight, hotExtentMissCount-1))
 	return count+weight >= hotExtentMissCount
 }
 
@@ -75,7 +77,7 @@ func (h *missHistory) isDense() bool {
 func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
 	r.manager.prefetchPacer.countMiss()
 	history, extent := &r.misses, r.findTransfer(block)
-	isAscending := extent.first > 0 && extent.first == history.lookaheadEnd
+	isAscending := extent.First > 0 && extent.First == history.lookaheadEnd
 	isHot := history.countMiss(extent, min(blockCount, maxMissWeight))
 	if history.missCount++; history.missCount < minNeighborMissCount {
 		return
@@ -84,23 +86,23 @@ func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
 	history.lookaheadEnd = 0
 	for index := 0; index == 0 && isHot || isAscending && index <= extentLookahead; index++ {
 		r.queueExtentLocked(extent)
-		history.lookaheadEnd, extent = extent.end, r.findTransfer(extent.end)
+		history.lookaheadEnd, extent = extent.End, r.findTransfer(extent.End)
 	}
 	if history.isDense() {
 		for _, first := range history.candidates {
 			r.queueExtentLocked(r.findTransfer(first))
 		}
-		history.candidates, history.lookaheadEnd = nil, max(history.lookaheadEnd, history.lastExtent.end)
+		history.candidates, history.lookaheadEnd = nil, max(history.lookaheadEnd, history.lastExtent.End)
 	}
 	r.resumeQueueLocked(&history.queue, r.manager.neighborSlots)
 	r.startWarmupLocked()
 	r.resumeQueueLocked(&r.scatteredQueue, r.manager.warmupSlots)
 }
 
-func (r *readAhead) queueExtentLocked(extent blockRange) {
+func (r *readAhead) queueExtentLocked(extent blockset.Range) {
 	history := &r.misses
-	if extent.end = min(extent.end, r.state.countBlocks()); extent.first < extent.end && history.countsByExtent[extent.first] < hotExtentMissCount {
-		history.countsByExtent[extent.first], history.queue = hotExtentMissCount, append(history.queue, blockSet{blockRange: extent})
+	if extent.End = min(extent.End, r.state.countBlocks()); extent.First < extent.End && history.countsByExtent[extent.First] < hotExtentMissCount {
+		history.countsByExtent[extent.First], history.queue = hotExtentMissCount, append(history.queue, blockset.Set{Range: extent})
 	}
 }
 
@@ -109,7 +111,7 @@ func (r *readAhead) queueExtentLocked(extent blockRange) {
 func (r *readAhead) admitPrefetchLocked(blockCount, cost int) bool {
 	m, now, pendingCount := r.manager, time.Now(), 0
 	for _, request := range r.requests {
-		pendingCount += request.blocks.getCount()
+		pendingCount += request.blocks.GetCount()
 	}
 	isAdmitted := !r.isClosed.Load() && m.neighborLimiter.TokensAt(now) >= float64(cost) &&
 		(m.cacheSizer.reserveBlocks(r.state.cache, blockCount, pendingCount) || r.misses.requestedBlockCount+blockCount <= r.getCacheShare()) &&

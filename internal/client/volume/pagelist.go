@@ -2,6 +2,8 @@ package volume
 
 import (
 	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 )
 
 const (
@@ -37,9 +39,9 @@ func (r *readAhead) moveListToFront(index int) *pageList {
 	return &r.pageLists[0]
 }
 
-func (l *pageList) getBlocks(listIndex int) blockRange {
+func (l *pageList) getBlocks(listIndex int) blockset.Range {
 	offset := uint64(l.pageIndexes[listIndex]) * l.pageSize
-	return blockRange{offset / blockSize, (offset + l.pageSize + blockSize - 1) / blockSize}
+	return blockset.Range{First: offset / blockSize, End: (offset + l.pageSize + blockSize - 1) / blockSize}
 }
 
 func (l *pageList) hasListIndex(listIndex int) bool {
@@ -51,7 +53,7 @@ func (l *pageList) continueScan(block uint64) bool {
 	for distance := 1; distance <= maxScanGap && l.readCount > 0; distance++ {
 		for _, direction := range [...]int{1, -1} {
 			listIndex := l.listIndex + direction*distance
-			if direction != -l.direction && l.hasListIndex(listIndex) && l.getBlocks(listIndex).first == block {
+			if direction != -l.direction && l.hasListIndex(listIndex) && l.getBlocks(listIndex).First == block {
 				l.listIndex, l.direction = listIndex, direction
 				l.readCount, l.requestedCount = l.readCount+1, max(l.requestedCount-distance, 0)
 				return true
@@ -102,17 +104,17 @@ func (r *readAhead) fillListWindowLocked(list *pageList) {
 		return
 	}
 	// The windows of all volumes must fit in the cache together.
-	cacheShare := r.getCacheShare() / list.getBlocks(list.listIndex).getCount()
+	cacheShare := r.getCacheShare() / list.getBlocks(list.listIndex).GetCount()
 	for window := min(windowGrowth*list.readCount, maxListWindow, cacheShare); list.requestedCount < window; list.requestedCount++ {
 		listIndex := list.listIndex + list.direction*(list.requestedCount+1)
 		if !list.hasListIndex(listIndex) {
 			return
 		}
 		blocks := list.getBlocks(listIndex)
-		if r.isCachedOrRequestedLocked(blocks.first) {
+		if r.isCachedOrRequestedLocked(blocks.First) {
 			continue
 		}
-		blocks.end = min(blocks.end, r.findTransfer(blocks.first).end)
+		blocks.End = min(blocks.End, r.findTransfer(blocks.First).End)
 		if !r.startReadAheadLocked(blocks, r.manager.pageReadSlots) {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -34,25 +35,25 @@ type preuploader struct {
 }
 
 type earlyChunk struct {
-	blocks        blockRange
+	blocks        blockset.Range
 	isInvalidated atomic.Bool
 	// id has LSN 0 unless the upload has succeeded. It is valid after uploads.Wait.
 	id wire.ChunkID
 }
 
 // uploadCompleteRanges starts an upload for each range that includes one of spilled and is now complete in the spill file.
-func (p *preuploader) uploadCompleteRanges(spilled []blockRange) {
+func (p *preuploader) uploadCompleteRanges(spilled []blockset.Range) {
 	c := p.committer
 	if !p.admitUploads() {
 		return
 	}
 	var added []*earlyChunk
 	for _, run := range spilled {
-		for block := run.first; block < run.end; block = c.findTransfer(block).end {
+		for block := run.First; block < run.End; block = c.findTransfer(block).End {
 			blocks := c.findTransfer(block)
-			if blocks.getCount() == c.manager.limits.TransferBlockCount && p.chunks[blocks.first] == nil && c.dirtyBlocks.spill.hasBlocks(blocks) {
-				p.chunks[blocks.first] = &earlyChunk{blocks: blocks}
-				added = append(added, p.chunks[blocks.first])
+			if blocks.GetCount() == c.manager.limits.TransferBlockCount && p.chunks[blocks.First] == nil && c.dirtyBlocks.spill.hasBlocks(blocks) {
+				p.chunks[blocks.First] = &earlyChunk{blocks: blocks}
+				added = append(added, p.chunks[blocks.First])
 			}
 		}
 	}
@@ -90,7 +91,7 @@ func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFun
 				return
 			}
 			if err := p.uploadChunk(file, chunk); err != nil {
-				c.manager.logger.Debug("early upload failed", "database", c.name, "block", chunk.blocks.first, "error", err)
+				c.manager.logger.Debug("early upload failed", "database", c.name, "block", chunk.blocks.First, "error", err)
 				p.lastError.Store(&err)
 				cancel()
 			}
@@ -108,7 +109,7 @@ func (p *preuploader) uploadChunk(file *spillfile.File, chunk *earlyChunk) (err 
 
 // invalidateBlock excludes the early chunk that holds block, if any, from the commit.
 func (p *preuploader) invalidateBlock(block uint64) {
-	if chunk := p.chunks[p.committer.findTransfer(block).first]; chunk != nil && !chunk.isInvalidated.Swap(true) {
+	if chunk := p.chunks[p.committer.findTransfer(block).First]; chunk != nil && !chunk.isInvalidated.Swap(true) {
 		p.invalidatedCount++
 	}
 }
@@ -116,8 +117,8 @@ func (p *preuploader) invalidateBlock(block uint64) {
 // invalidateTail calls invalidateBlock for the blocks from first on.
 func (p *preuploader) invalidateTail(first uint64) {
 	for _, chunk := range p.chunks {
-		if chunk.blocks.end > first {
-			p.invalidateBlock(chunk.blocks.first)
+		if chunk.blocks.End > first {
+			p.invalidateBlock(chunk.blocks.First)
 		}
 	}
 }
@@ -128,7 +129,7 @@ func (p *preuploader) findChunk(block uint64) (reference *chunkReference) {
 	if chunk == nil || chunk.id.LSN != p.usedLSN || chunk.isInvalidated.Load() {
 		return nil
 	}
-	return &chunkReference{id: chunk.id, firstBlock: block, lastBlock: chunk.blocks.end - 1}
+	return &chunkReference{id: chunk.id, firstBlock: block, lastBlock: chunk.blocks.End - 1}
 }
 
 // stopUploads waits for the uploads in flight, and cancels the others. It returns

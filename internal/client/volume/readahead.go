@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -37,7 +38,7 @@ type readAhead struct {
 	pageLists [pageListCount]pageList
 	span      missSpan
 	misses    missHistory
-	lastMiss  blockRange
+	lastMiss  blockset.Range
 	// warmupBlocks are those of the recovered memtable, until the warm-up starts.
 	warmupBlocks     []uint64
 	hasStartedWarmup bool
@@ -46,7 +47,7 @@ type readAhead struct {
 	// scatteredQueue holds the requests of the warm-up and of QueuePages.
 	scatteredQueue prefetchQueue
 	// expectedBlocks were requested for one row, so their reads are no sign of a sequential scan.
-	expectedBlocks blockRange
+	expectedBlocks blockset.Range
 	requests       []*readAheadRequest
 }
 
@@ -54,12 +55,12 @@ type readAhead struct {
 type scanList [scanCount]scan
 
 // mirrorBlocks reverses the order of block indexes. It is its own inverse.
-func mirrorBlocks(blocks blockRange) blockRange {
+func mirrorBlocks(blocks blockset.Range) blockset.Range {
 	const maxBlockCount = MaxSize / blockSize
-	return blockRange{maxBlockCount - blocks.end, maxBlockCount - blocks.first}
+	return blockset.Range{First: maxBlockCount - blocks.End, End: maxBlockCount - blocks.First}
 }
 
-func keepBlocks(blocks blockRange) blockRange { return blocks }
+func keepBlocks(blocks blockset.Range) blockset.Range { return blocks }
 
 type scan struct {
 	// The scan has read blocks in [first, readEnd), and requested those up to requestedEnd.
@@ -70,7 +71,7 @@ type scan struct {
 }
 
 type readAheadRequest struct {
-	blocks blockSet
+	blocks blockset.Set
 	done   chan struct{}
 	// isBypassed makes a read fetch its block itself, instead of waiting for the request.
 	isBypassed bool
@@ -87,21 +88,21 @@ func (s *scan) includesBlock(block uint64) bool {
 }
 
 // recordRead adds blocks to the scan that they continue, or to a new one.
-func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
-	index := slices.IndexFunc(l[:], func(s scan) bool { return s.includesBlock(blocks.first) })
-	current := scan{first: blocks.first}
+func (l *scanList) recordRead(blocks blockset.Range, isMiss bool) *scan {
+	index := slices.IndexFunc(l[:], func(s scan) bool { return s.includesBlock(blocks.First) })
+	current := scan{first: blocks.First}
 	if index < 0 {
 		index = scanCount - 1
-	} else if matched := l[index]; isMiss && blocks.first < matched.requestedEnd {
+	} else if matched := l[index]; isMiss && blocks.First < matched.requestedEnd {
 		// The cache evicted a prefetched block before its use, so the window restarts small.
 		current.readCount = matched.readCount
 	} else {
 		current = matched
 	}
-	current.readEnd = max(current.readEnd, blocks.end)
-	current.requestedEnd = max(current.requestedEnd, blocks.end)
+	current.readEnd = max(current.readEnd, blocks.End)
+	current.requestedEnd = max(current.requestedEnd, blocks.End)
 	current.readCount++
-	current.blockCount += blocks.getCount()
+	current.blockCount += blocks.GetCount()
 	copy(l[1:], l[:index])
 	l[0] = current
 	return &l[0]
@@ -111,28 +112,28 @@ func (l *scanList) recordRead(blocks blockRange, isMiss bool) *scan {
 func (r *readAhead) recordPrefetchedRead(block uint64) (windowBlockCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.span.recordRead(block, false); r.expectedBlocks.first <= block && block < r.expectedBlocks.end {
+	if r.span.recordRead(block, false); r.expectedBlocks.First <= block && block < r.expectedBlocks.End {
 		r.advanceListScanLocked(block, false)
 	} else {
-		windowBlockCount = r.advanceScansLocked(blockRange{block, block + 1}, false)
+		windowBlockCount = r.advanceScansLocked(blockset.Range{First: block, End: block + 1}, false)
 	}
 	return windowBlockCount
 }
 
 // recordMiss starts the read-ahead that a miss calls for, and returns the blocks that the caller should request.
-func (r *readAhead) recordMiss(blocks blockRange) blockRange {
+func (r *readAhead) recordMiss(blocks blockset.Range) blockset.Range {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if blocks == r.lastMiss { // ReadAt follows a StartFetch that has failed.
 		return blocks
 	}
 	r.lastMiss = blocks
-	r.span.recordRead(blocks.first, true)
+	r.span.recordRead(blocks.First, true)
 	if r.advanceScansLocked(blocks, true) > 0 {
 		return blocks
 	}
-	r.expectedBlocks = r.span.widenBlocks(blocks, r.findTransfer(blocks.first))
-	r.fetchNeighborsLocked(blocks.first, r.expectedBlocks.getCount())
+	r.expectedBlocks = r.span.widenBlocks(blocks, r.findTransfer(blocks.First))
+	r.fetchNeighborsLocked(blocks.First, r.expectedBlocks.GetCount())
 	return r.expectedBlocks
 }
 
@@ -147,32 +148,32 @@ func (r *readAhead) needsOwnRequest(block uint64) bool {
 func (r *readAhead) forgetMisses() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.span, r.misses, r.expectedBlocks = missSpan{}, missHistory{}, blockRange{}
+	r.span, r.misses, r.expectedBlocks = missSpan{}, missHistory{}, blockset.Range{}
 }
 
 // advanceScansLocked records a read and, if it is part of a scan, requests the blocks that follow.
 // It returns the window of a sequential scan, or 0.
-func (r *readAhead) advanceScansLocked(blocks blockRange, isMiss bool) (windowBlockCount int) {
+func (r *readAhead) advanceScansLocked(blocks blockset.Range, isMiss bool) (windowBlockCount int) {
 	ascending, descending := r.ascendingScans.recordRead(blocks, isMiss), r.descendingScans.recordRead(mirrorBlocks(blocks), isMiss)
 	r.fillWindowLocked(ascending, keepBlocks)
 	r.fillWindowLocked(descending, mirrorBlocks)
-	r.advanceListScanLocked(blocks.first, isMiss)
+	r.advanceListScanLocked(blocks.First, isMiss)
 	return int(max(ascending.window, descending.window))
 }
 
 // fillWindowLocked starts the requests of a scan. convert maps its positions to block indexes, and back.
-func (r *readAhead) fillWindowLocked(current *scan, convert func(blockRange) blockRange) {
+func (r *readAhead) fillWindowLocked(current *scan, convert func(blockset.Range) blockset.Range) {
 	if current.readCount < minScanReadCount || r.isClosed.Load() {
 		return
 	}
 	maxWindow := min(maxWindowTransferCount*r.manager.limits.TransferBlockCount, r.state.cache.GetProbationBlockCount()/4)
 	current.window = uint64(min(windowGrowth*current.blockCount, maxWindow))
-	volumeEnd := convert(blockRange{0, r.state.countBlocks()}).end
+	volumeEnd := convert(blockset.Range{First: 0, End: r.state.countBlocks()}).End
 	for current.requestedEnd < volumeEnd {
 		first := current.requestedEnd
-		transfer := convert(r.findTransfer(convert(blockRange{first, first + 1}).first))
-		end := min(first+current.window/2, transfer.end, volumeEnd)
-		if end <= first || end > current.readEnd+current.window || !r.startReadAheadLocked(convert(blockRange{first, end}), r.manager.readAheadSlots) {
+		transfer := convert(r.findTransfer(convert(blockset.Range{First: first, End: first + 1}).First))
+		end := min(first+current.window/2, transfer.End, volumeEnd)
+		if end <= first || end > current.readEnd+current.window || !r.startReadAheadLocked(convert(blockset.Range{First: first, End: end}), r.manager.readAheadSlots) {
 			return
 		}
 		current.requestedEnd = end
@@ -180,15 +181,15 @@ func (r *readAhead) fillWindowLocked(current *scan, convert func(blockRange) blo
 }
 
 // startReadAheadLocked requests blocks of one stripe, unless slots has none free.
-func (r *readAhead) startReadAheadLocked(blocks blockRange, slots *semaphore.Weighted) (isStarted bool) {
+func (r *readAhead) startReadAheadLocked(blocks blockset.Range, slots *semaphore.Weighted) (isStarted bool) {
 	if !slots.TryAcquire(1) {
 		return false
 	}
-	go r.runReadAhead(r.addRequestLocked(blockSet{blockRange: blocks}), slots)
+	go r.runReadAhead(r.addRequestLocked(blockset.Set{Range: blocks}), slots)
 	return true
 }
 
-func (r *readAhead) addRequestLocked(blocks blockSet) *readAheadRequest {
+func (r *readAhead) addRequestLocked(blocks blockset.Set) *readAheadRequest {
 	request := &readAheadRequest{blocks: blocks, done: make(chan struct{})}
 	r.requests = append(r.requests, request)
 	return request
@@ -198,15 +199,15 @@ func (r *readAhead) isCachedOrRequestedLocked(block uint64) bool {
 	return r.state.cache.Contains(r.state.getKey(block)) || r.findRequestLocked(block) != nil
 }
 
-func (r *readAhead) prefetchBlocks(blocks blockSet) (err error) {
+func (r *readAhead) prefetchBlocks(blocks blockset.Set) (err error) {
 	defer panics.Capture(&err)
-	for blocks.list == nil && blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.first)) {
-		blocks.first++
+	for blocks.List == nil && blocks.First < blocks.End && r.state.cache.Contains(r.state.getKey(blocks.First)) {
+		blocks.First++
 	}
-	for blocks.list == nil && blocks.first < blocks.end && r.state.cache.Contains(r.state.getKey(blocks.end-1)) {
-		blocks.end--
+	for blocks.List == nil && blocks.First < blocks.End && r.state.cache.Contains(r.state.getKey(blocks.End-1)) {
+		blocks.End--
 	}
-	return r.reader.fetchBlocks(blocks, blockRange{}, fetchAhead, func(uint64, []byte) {})
+	return r.reader.fetchBlocks(blocks, blockset.Range{}, fetchAhead, func(uint64, []byte) {})
 }
 
 func (r *readAhead) runReadAhead(request *readAheadRequest, slots *semaphore.Weighted) {
@@ -222,7 +223,7 @@ func (r *readAhead) fetchRequest(request *readAheadRequest) (isFetched bool) {
 	// A read that needs one of these blocks fetches it again and reports the error.
 	err := r.prefetchBlocks(request.blocks)
 	if err != nil {
-		r.manager.logger.Debug("read-ahead failed", "database", r.name, "block", request.blocks.first, "error", err)
+		r.manager.logger.Debug("read-ahead failed", "database", r.name, "block", request.blocks.First, "error", err)
 	}
 	return err == nil
 }
@@ -248,7 +249,7 @@ func (r *readAhead) waitForBlock(block uint64) bool {
 
 func (r *readAhead) findRequestLocked(block uint64) *readAheadRequest {
 	for _, request := range r.requests {
-		if !request.isBypassed && request.blocks.includesBlock(block) {
+		if !request.isBypassed && request.blocks.IncludesBlock(block) {
 			return request
 		}
 	}

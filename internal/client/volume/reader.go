@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 )
 
 // headBlockCount is the size of a fetch from block 0. The header is read first, and the roots of the first tables follow it.
@@ -51,7 +52,7 @@ func (r *reader) readUncached(p []byte, offset int64) error {
 // fetchSegments fills the ascending segments in missing, one request after another.
 func (r *reader) fetchSegments(missing []segment, mode fetchMode) error {
 	for len(missing) > 0 {
-		limit := r.findTransfer(missing[0].block).end
+		limit := r.findTransfer(missing[0].block).End
 		count := 1
 		for count < len(missing) && missing[count].block == missing[count-1].block+1 && missing[count].block < limit {
 			count++
@@ -87,7 +88,7 @@ func (r *reader) readCached(part segment, awaitsRequests *bool) bool {
 // readMissing fills the segments of consecutive blocks that one request can fetch.
 func (r *reader) readMissing(parts []segment, mode fetchMode) error {
 	defer r.meter.StartRead().FinishFetch()
-	missed := blockRange{parts[0].block, parts[0].block + uint64(len(parts))}
+	missed := blockset.Range{First: parts[0].block, End: parts[0].block + uint64(len(parts))}
 	blocks := missed
 	if mode != fetchUncached {
 		blocks = r.readAhead.recordMiss(missed)
@@ -96,12 +97,12 @@ func (r *reader) readMissing(parts []segment, mode fetchMode) error {
 	for _, part := range parts {
 		clear(part.data) // A concurrent commit can truncate the block.
 	}
-	if missed.first == 0 {
-		blocks.end = max(blocks.end, min(headBlockCount, r.findTransfer(0).end))
+	if missed.First == 0 {
+		blocks.End = max(blocks.End, min(headBlockCount, r.findTransfer(0).End))
 		missed = blocks
 	}
-	err := r.fetchBlocks(blockSet{blockRange: blocks}, missed, mode, func(block uint64, content []byte) {
-		if index := int(block - missed.first); 0 <= index && index < len(parts) {
+	err := r.fetchBlocks(blockset.Set{Range: blocks}, missed, mode, func(block uint64, content []byte) {
+		if index := int(block - missed.First); 0 <= index && index < len(parts) {
 			parts[index].copyFrom(content)
 			parts[index].data = nil
 		}

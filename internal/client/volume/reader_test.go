@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 )
 
 // The next open in the process inherits the cached blocks, and changes them.
@@ -14,7 +16,7 @@ func TestReadDuringReopenReturnsNoLaterCommit(t *testing.T) {
 		commitBytes(t, v, generateBytes(1, blockSize), 0)
 		v.DropCache()
 		// This request suspends the read, as the scheduler could. Close does not see it.
-		request, readAhead := &readAheadRequest{blocks: blockSet{blockRange: blockRange{0, 1}}, done: make(chan struct{})}, &v.reader.readAhead
+		request, readAhead := &readAheadRequest{blocks: blockset.Set{Range: blockset.Range{First: 0, End: 1}}, done: make(chan struct{})}, &v.reader.readAhead
 		readAhead.requests = []*readAheadRequest{request}
 		actual, result := make([]byte, blockSize), make(chan error)
 		go func() {

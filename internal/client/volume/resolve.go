@@ -91,7 +91,7 @@ func (w *batchWriter) resolveHistories(ctx context.Context, plan *batchPlan, his
 	}
 	for _, changes := range histories {
 		if block := (pendingBlock{changes[0].Index, changes}); !changes.isComplete() || !attempt.completeBlock(block, nil, 0) {
-			attempt.pending, attempt.blocks.list = append(attempt.pending, block), append(attempt.blocks.list, block.index)
+			attempt.pending, attempt.blocks.List = append(attempt.pending, block), append(attempt.blocks.List, block.index)
 		}
 	}
 	if len(attempt.pending) == 0 {
@@ -101,7 +101,7 @@ func (w *batchWriter) resolveHistories(ctx context.Context, plan *batchPlan, his
 	case err == nil:
 		return nil
 	case !errors.Is(err, ErrCorrupt):
-		return fmt.Errorf("read %d blocks from block %d on to resolve their copies: %w", len(attempt.blocks.list), attempt.blocks.list[0], err)
+		return fmt.Errorf("read %d blocks from block %d on to resolve their copies: %w", len(attempt.blocks.List), attempt.blocks.List[0], err)
 	case len(histories) == 1:
 		// The checksum alone keeps the block lost. An error would fail every checkpoint, and so stop all commits.
 		w.manager.logger.Error("a changed block is lost on every replica", "database", w.name, "error", err)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
 )
 
@@ -29,8 +30,8 @@ func (s *spillFile) hasBlock(index uint64) bool {
 	return index/64 < uint64(len(s.bitmap)) && s.bitmap[index/64]&(1<<(index%64)) != 0
 }
 
-func (s *spillFile) hasBlocks(blocks blockRange) bool {
-	for index := blocks.first; index < blocks.end; index++ {
+func (s *spillFile) hasBlocks(blocks blockset.Range) bool {
+	for index := blocks.First; index < blocks.End; index++ {
 		if !s.hasBlock(index) {
 			return false
 		}
@@ -106,11 +107,11 @@ func readFileBytes(file io.ReaderAt, p []byte, first uint64, offset int) error {
 }
 
 // visitFileBlocks reads blocks from a spill file, or from the source of a bulk load.
-func (m *Manager) visitFileBlocks(file io.ReaderAt, blocks blockRange, visit blockVisitor) error {
+func (m *Manager) visitFileBlocks(file io.ReaderAt, blocks blockset.Range, visit blockVisitor) error {
 	buffer := m.runPool.Get().(*spillRun)
 	defer m.runPool.Put(buffer)
-	for index := blocks.first; index < blocks.end; {
-		run := buffer[:min((blocks.end-index)*blockSize, uint64(len(buffer)))]
+	for index := blocks.First; index < blocks.End; {
+		run := buffer[:min((blocks.End-index)*blockSize, uint64(len(buffer)))]
 		if err := readFileBytes(file, run, index, 0); err != nil {
 			return err
 		}

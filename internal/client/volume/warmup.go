@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -46,7 +47,7 @@ func (r *readAhead) startWarmupLocked() {
 		return
 	}
 	for shard := range placement.ShardIndex(r.layout.CountShards(uint64(r.state.getSize()))) {
-		request := r.addRequestLocked(blockSet{}) // Close and waitForHotBlocks wait for it.
+		request := r.addRequestLocked(blockset.Set{}) // Close and waitForHotBlocks wait for it.
 		r.listRequests = append(r.listRequests, request)
 		go func() {
 			defer r.finishRequest(request)
