@@ -1,9 +1,9 @@
 // Package blockcache is a bounded, scan-resistant cache of blocks that all
 // volumes of a process share.
 //
-// Replacement is S3-FIFO without the ghost queue: a block enters a probation
-// queue, and moves to the protected queue only if it is used again before it
-// reaches the head. Blocks and their index live outside the Go heap, where the garbage
+// Replacement is S3-FIFO with an adaptive split: a block enters a probation queue, and moves to the protected
+// queue only if it is used again before it reaches the head, or returns soon after its eviction.
+// Blocks and their index live outside the Go heap, where the garbage
 // collector's growth factor would double their cost.
 package blockcache
 
@@ -21,10 +21,7 @@ const (
 	blockSize         = placement.BlockSize
 	maxPartitionCount = 64
 	minPartitionSize  = 64
-	// maxGrowthBucketCount caps the buckets that only growth would need. A small cache touches all their pages too.
-	maxGrowthBucketCount = 1 << 19
-	// probationDivisor is the ratio of the capacity to the probation queue's guaranteed share.
-	probationDivisor = 4
+	oddMultiplier     = 0x9e3779b97f4a7c15
 )
 
 // Key identifies a block. Namespace separates volumes.
@@ -53,11 +50,11 @@ const (
 type Cache struct {
 	memory     *mapping
 	partitions []partition
-	// blockCount is the current capacity, and usedCount the number of slots that have ever held a block.
+	// blockCount is the current capacity, and usedCount the number of slots in use.
 	blockCount, usedCount atomic.Int64
-	// growthMutex orders Grow and Close.
-	growthMutex sync.Mutex
-	isClosed    bool
+	// capacityMutex orders Grow, Shrink and Close.
+	capacityMutex sync.Mutex
+	isClosed      bool
 }
 
 // New returns a cache of at most size bytes, and at least one block, that can grow to
@@ -76,7 +73,8 @@ func mapCache(size, maxSize int64, createRegion func(size int) (sharedmemory.Reg
 	blockCount := int(max(size, maxSize) / blockSize)
 	partitionBits := bits.Len(uint(min(max(size/blockSize/minPartitionSize, 1), maxPartitionCount))) - 1
 	partitionCount := 1 << partitionBits
-	entryCount, bucketCount := 1+blockCount/partitionCount, 1<<bits.Len(uint(min(blockCount, max(int(size/blockSize), maxGrowthBucketCount))/partitionCount-1))
+	entryCount := 1 + blockCount/partitionCount
+	bucketCount := bucketsPerEntry * entryCount
 	memory, err := createMapping(blockCount*blockSize, partitionCount*entryCount, partitionCount*bucketCount, createRegion)
 	if err != nil && maxSize > size {
 		return mapCache(size, size, createRegion) // RLIMIT_AS and strict overcommit count the whole mapping.
@@ -88,69 +86,25 @@ func mapCache(size, maxSize int64, createRegion func(size int) (sharedmemory.Reg
 	for index := range cache.partitions {
 		// Interleaving keeps the used part of the mapping contiguous, as huge pages need.
 		cache.partitions[index] = partition{
-			memory:     memory.bytes[index*blockSize:],
-			stride:     partitionCount * blockSize,
-			version:    &memory.index.versions[index][0],
-			hashShift:  partitionBits,
-			buckets:    memory.buckets[index*bucketCount:][:bucketCount],
-			entries:    memory.entries[index*entryCount:][:1:entryCount],
-			priorities: memory.priorities[index*entryCount:][:entryCount],
+			memory:            memory.bytes[index*blockSize:],
+			stride:            partitionCount * blockSize,
+			version:           &memory.index.versions[index][0],
+			hashShift:         partitionBits,
+			buckets:           memory.buckets[index*bucketCount:][:1:bucketCount],
+			sharedBucketCount: &memory.index.versions[index][1],
+			entries:           memory.entries[index*entryCount:][:1:entryCount],
+			priorities:        memory.priorities[index*entryCount:][:entryCount],
 		}
+		cache.partitions[index].publishBucketCount()
 	}
 	cache.Grow(size)
 	return cache, nil
 }
 
-// Grow raises the capacity toward size bytes.
-func (c *Cache) Grow(size int64) {
-	c.growthMutex.Lock()
-	defer c.growthMutex.Unlock()
-	blockCount := min(size, c.GetMaxSize()) / blockSize
-	if c.isClosed || blockCount <= c.blockCount.Load() {
-		return
-	}
-	c.blockCount.Store(blockCount)
-	for index := range c.partitions {
-		p := &c.partitions[index]
-		p.mutex.Lock()
-		p.capacity = int(blockCount) / len(c.partitions)
-		p.mutex.Unlock()
-	}
-}
-
-// GetSize returns the capacity in bytes.
-func (c *Cache) GetSize() int64 { return c.blockCount.Load() * blockSize }
-
-// GetMaxSize returns the capacity in bytes that Grow can reach.
-func (c *Cache) GetMaxSize() int64 { return int64(len(c.memory.bytes)) }
-
-// CountFreeBlocks returns about the number of new blocks that the cache can keep without evicting any.
-func (c *Cache) CountFreeBlocks() int {
-	blockCount := int(c.blockCount.Load())
-	return blockCount - blockCount%len(c.partitions) - int(c.usedCount.Load())
-}
-
-// GetProbationBlockCount returns the number of new blocks that the cache keeps even when it is full.
-func (c *Cache) GetProbationBlockCount() int {
-	return int(c.blockCount.Load()) / probationDivisor
-}
-
-// CountUnprotectedBlocks returns the number of new blocks that the cache can keep now without evicting a protected one.
-func (c *Cache) CountUnprotectedBlocks() int {
-	count := 0
-	for index := range c.partitions {
-		p := &c.partitions[index]
-		p.mutex.Lock()
-		count += p.capacity - p.protected.length
-		p.mutex.Unlock()
-	}
-	return count
-}
-
 // Close frees the memory. From then on the cache is empty and stores nothing.
 func (c *Cache) Close() error {
-	c.growthMutex.Lock()
-	defer c.growthMutex.Unlock()
+	c.capacityMutex.Lock()
+	defer c.capacityMutex.Unlock()
 	c.isClosed = true
 	for index := range c.partitions {
 		p := &c.partitions[index]
@@ -164,7 +118,7 @@ func (c *Cache) Close() error {
 // computeHash is consecutive within each run of 1,024 blocks. Its low bits select the partition and the
 // next ones the bucket, so the buckets of a run share one or two of the processor's cache lines in each partition.
 func (k Key) computeHash() uint64 {
-	const runLength, oddMultiplier = 1024, 0x9e3779b97f4a7c15
+	const runLength = 1024
 	return (k.Block/runLength+k.Namespace<<20)*oddMultiplier>>32 + k.Block%runLength
 }
 
@@ -236,14 +190,16 @@ func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	if slot != noSlot {
 		p.priorities[slot] = max(p.getPriority(slot), priority)
 	} else {
-		if p.hasFreeSlot() {
+		if len(p.entries) <= p.capacity {
 			c.usedCount.Add(1)
+			slot = p.addSlot()
+			c.memory.prefaultAfter(int(slot)*p.stride, c.GetSize())
+		} else {
+			slot = p.evictBlock()
 		}
-		slot = p.allocateSlot()
-		c.memory.prefaultAfter(int(slot) * p.stride)
 		*p.findLink(key) = slot
-		p.entries[slot], p.priorities[slot] = entry{key: key}, priority
-		p.probation.pushSlot(p.entries, slot)
+		p.entries[slot], p.priorities[slot] = entry{key: key, isPrefetched: priority == Prefetched}, priority
+		p.enqueueSlot(slot)
 	}
 	copy(p.getContent(slot), content)
 }

@@ -66,16 +66,12 @@ func createMapping(size, entryCount, bucketCount int, createRegion func(size int
 }
 
 // prefaultAfter is called before the first use of the memory at offset. It does not block.
-func (m *mapping) prefaultAfter(offset int) {
+func (m *mapping) prefaultAfter(offset int, capacity int64) {
 	start := m.prefaultedEnd.Load()
-	end := min(start+hugePageSize, int64(len(m.bytes)))
+	end := start + hugePageSize
 	distance := min(max(offset/4, minPrefaultDistance), maxPrefaultDistance)
-	if int64(offset+distance) > start && start < end && m.prefaultedEnd.CompareAndSwap(start, end) {
+	if int64(offset+distance) > start && end <= capacity && m.prefaultedEnd.CompareAndSwap(start, end) {
 		m.startPrefault(int(start), int(end-start))
-		if start == smallPagesSize {
-			// A bucket is read before it is written, so each of their pages would take two faults and a TLB shootdown.
-			m.startPrefault(len(m.bytes), len(m.buckets)*bucketSize)
-		}
 	}
 }
 
@@ -93,6 +89,21 @@ func (m *mapping) waitForPrefault(offset int) {
 	if done, isPending := m.pendingPrefaults.Load(offset - offset%hugePageSize); isPending {
 		<-done.(chan struct{})
 	}
+}
+
+// discardAfter frees the memory of the blocks from offset on.
+func (m *mapping) discardAfter(offset int) error {
+	m.prefaultedEnd.Store(min(m.prefaultedEnd.Load(), int64(max(offset-offset%hugePageSize+hugePageSize, smallPagesSize))))
+	// A page of the kernel can be larger than a block, and the last one can hold buckets too.
+	start, end := alignToPage(offset), len(m.bytes)&^(os.Getpagesize()-1)
+	advice := unix.MADV_DONTNEED
+	if m.region.File != nil {
+		advice = unix.MADV_REMOVE
+	}
+	if start >= end {
+		return nil
+	}
+	return unix.Madvise(m.bytes[start:end], advice)
 }
 
 func (m *mapping) unmapMemory() error {

@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -15,18 +16,24 @@ type partition struct {
 	stride, capacity int
 	// hashShift is the number of bits of a hash that select the partition.
 	hashShift int
-	// buckets is a hash table whose chains run through entry.nextInBucket. Its length is a power
-	// of two. A lookup has two dependent loads, and a Go map five; see journal/client-commit-path.md.
+	// buckets is a hash table whose chains run through entry.nextInBucket. A lookup has two dependent loads, and a Go map five;
+	// see journal/client-commit-path.md. It grows by linear hashing, so no insertion moves more than a few entries.
 	buckets []int32
+	// These repeat len(buckets) for PrepareLookups and for SharedIndex.
+	bucketCount       atomic.Uint32
+	sharedBucketCount *atomic.Uint32
 	// entries and priorities are indexed by slot.
-	entries              []entry
-	priorities           []Priority
-	probation, protected queue
-	_                    cpu.CacheLinePad
+	entries    []entry
+	priorities []Priority
+	policy
+	_ cpu.CacheLinePad
 }
 
 // noSlot ends a bucket's chain. Slots start at 1.
 const noSlot = 0
+
+// bucketsPerEntry keeps the chains short, since each link costs a miss in the processor's cache.
+const bucketsPerEntry = 4
 
 type entry struct {
 	key                Key
@@ -34,6 +41,9 @@ type entry struct {
 	// isRemoved marks a slot that is reused when it reaches the head of its queue.
 	isRemoved bool
 	isUpdated bool
+	// isPrefetched lasts while a prefetched block is in the probation queue, which it has passed passCount times unread.
+	isPrefetched bool
+	passCount    uint8
 }
 
 // getPriority clamps the value, because a worker of the agent can store any.
@@ -50,7 +60,15 @@ func (p *partition) getContent(slot int32) []byte {
 }
 
 func (p *partition) getBucket(key Key) *int32 {
-	return &p.buckets[key.computeHash()>>p.hashShift&uint64(len(p.buckets)-1)]
+	return &p.buckets[selectBucket(key.computeHash()>>p.hashShift, uint64(len(p.buckets)))]
+}
+
+func selectBucket(hash, bucketCount uint64) uint64 {
+	mask := uint64(1)<<bits.Len64(bucketCount) - 1
+	if hash&mask >= bucketCount {
+		mask >>= 1
+	}
+	return hash & mask
 }
 
 // findLink returns the link that holds the slot of key, or else the noSlot that ends its chain.
@@ -66,53 +84,29 @@ func (p *partition) unlinkSlot(slot int32) {
 	*p.findLink(p.entries[slot].key) = p.entries[slot].nextInBucket
 }
 
-func (p *partition) hasFreeSlot() bool { return len(p.entries) <= p.capacity }
-
-// allocateSlot returns a slot that is in neither queue, evicting a block if necessary.
-func (p *partition) allocateSlot() int32 {
-	if p.hasFreeSlot() {
-		p.entries = append(p.entries, entry{})
-		return int32(len(p.entries) - 1)
+// addSlot returns a new slot, and extends the hash table to match.
+func (p *partition) addSlot() int32 {
+	p.entries = append(p.entries, entry{})
+	for len(p.buckets) < bucketsPerEntry*len(p.entries) {
+		p.splitBucket()
 	}
-	for {
-		source := &p.protected
-		if p.probation.length > p.capacity/probationDivisor {
-			source = &p.probation
-		}
-		slot := source.popSlot(p.entries)
-		candidate := &p.entries[slot]
-		if candidate.isRemoved {
-			return slot
-		}
-		priority := p.getPriority(slot)
-		if priority <= UsedOnce {
-			p.unlinkSlot(slot)
-			return slot
-		}
-		p.priorities[slot] = priority - 1
-		p.protected.pushSlot(p.entries, slot)
+	p.publishBucketCount()
+	return int32(len(p.entries) - 1)
+}
+
+// splitBucket adds a bucket, which takes its entries from the one whose index lacks only the highest bit.
+func (p *partition) splitBucket() {
+	newIndex := uint(len(p.buckets))
+	source := &p.buckets[newIndex&^(1<<(bits.Len(newIndex)-1))]
+	slot := *source
+	p.buckets, *source = append(p.buckets, noSlot), noSlot
+	for slot != noSlot {
+		moved, bucket := &p.entries[slot], p.getBucket(p.entries[slot].key)
+		slot, moved.nextInBucket, *bucket = moved.nextInBucket, *bucket, slot
 	}
 }
 
-// queue is a FIFO of slots, linked through entry.next.
-type queue struct {
-	head, tail int32
-	length     int
-}
-
-func (q *queue) pushSlot(entries []entry, slot int32) {
-	if q.length == 0 {
-		q.head = slot
-	} else {
-		entries[q.tail].next = slot
-	}
-	q.tail = slot
-	q.length++
-}
-
-func (q *queue) popSlot(entries []entry) int32 {
-	slot := q.head
-	q.head = entries[slot].next
-	q.length--
-	return slot
+func (p *partition) publishBucketCount() {
+	p.bucketCount.Store(uint32(len(p.buckets)))
+	p.sharedBucketCount.Store(uint32(len(p.buckets)))
 }

@@ -15,7 +15,7 @@ func (c *Cache) PrepareLookups(namespace uint64, blocks []uint64) {
 		hash := Key{namespace, block}.computeHash()
 		index := hash % partitionCount
 		prefetch.LoadValue(&c.partitions[index])
-		prefetch.LoadValue(&c.memory.buckets[index*bucketCount+hash/partitionCount&(bucketCount-1)])
+		prefetch.LoadValue(&c.memory.buckets[index*bucketCount+selectBucket(hash/partitionCount, uint64(c.partitions[index].bucketCount.Load()))])
 	}
 	for _, block := range blocks {
 		key := Key{namespace, block}

@@ -6,10 +6,11 @@ import (
 )
 
 // SharedIndex is part of the cache's mapping. It lets code outside the Go runtime, in any process that has that mapping, find and copy
-// blocks without a lock. sqlitevfs/cache.c is that code, and depends on this layout, on entry's, and on computeHash.
+// blocks without a lock. sqlitevfs/cache.c is that code, and depends on this layout, on entry's, on computeHash and on selectBucket.
 // It writes only priorities, so no invariant may depend on their values.
 type SharedIndex struct {
-	// What a reader has copied is valid if the partition's version was even before and is the same after. Each has a cache line.
+	// What a reader has copied is valid if the partition's version was even before and is the same after. Each has a cache line,
+	// whose second word is the number of the partition's buckets that are in use.
 	versions [maxPartitionCount][16]atomic.Uint32
 	// bucketCount and entryCount are those of one partition.
 	partitionBits, bucketCount, entryCount uint64

@@ -13,6 +13,12 @@ static uint64_t compute_hash(uint64_t key_namespace, uint64_t block) {
     return ((block / 1024 + (key_namespace << 20)) * 0x9e3779b97f4a7c15 >> 32) + block % 1024;
 }
 
+// This equals blockcache's selectBucket.
+static uint64_t select_bucket(uint64_t hash, uint64_t bucket_count) {
+    uint64_t mask = UINT64_MAX >> __builtin_clzll(bucket_count);
+    return hash & mask >> ((hash & mask) >= bucket_count);
+}
+
 // Copies bytes of one block as the reader of a sequence lock; see blockcache.SharedIndex.
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset) {
@@ -24,9 +30,9 @@ picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t 
     picket_cache_entry *entries =
         (picket_cache_entry *)(region + cache->entry_offset) + partition * cache->entry_count;
     int8_t *priorities = (int8_t *)region + cache->priority_offset + partition * cache->entry_count;
-    uint64_t bucket = hash >> cache->partition_bits & (cache->bucket_count - 1);
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
         uint32_t version = LOAD(*version_word) & ~1;
+        uint64_t bucket = select_bucket(hash >> cache->partition_bits, LOAD(version_word[1]));
         for (int32_t slot = LOAD(buckets[bucket]); LOAD(*version_word) == version;) {
             if (slot == 0) {
                 return BLOCK_MISSING;

@@ -8,7 +8,7 @@
 typedef struct {
     uint64_t key_namespace, key_block;
     int32_t next, next_in_bucket;
-    uint8_t flags[2];
+    uint8_t flags[4];
 } picket_cache_entry;
 
 typedef struct {
