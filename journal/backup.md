@@ -49,8 +49,8 @@ A service's lease on a name without a database looked like an interrupted import
   Neither suffices alone: other names raise a group's floor, and a restore of disks within one tick breaks no history. An application can also create an empty database under the old name, so the first timeline identifies the cluster.
 - A name that was cloned again from its template got an increment of 8 KiB. The deleted rows then stayed for as long as it was idle, because only a change checked the age of the base.
   The nodes now report the last LSN without a database, and idle databases are checked daily. That LSN is not stored: a stored identity changes the checkpoint's format, and should be one that the owner knows too, for the log.
-- The stalled writer did damage a retained point. A prune with a longer retention took its point as the oldest, and deleted the layer of the same number that later points use. A prune now also reads the next manifest.
-  Two writers that stall at consecutive numbers could still do that.
+- The stalled writer did damage a retained point. A prune with a longer retention took its point as the oldest, and deleted the layer of the same number that later points use. Reading the next manifest too was not enough: two stalled bases at consecutive numbers did the same.
+  Reading every retained manifest would cost 600 requests an hour for each database. So a manifest names its predecessor, and a prune reads up to the first such link, which takes two requests without a stalled writer.
 
 ## Cost at scale
 

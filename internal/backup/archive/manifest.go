@@ -29,6 +29,8 @@ type Manifest struct {
 	digest []byte
 	// layers starts with a base, which has all blocks. Each prefix of it is an earlier state.
 	layers []layer
+	// predecessorID is the result of getID for the point on which the writer has built, or 0.
+	predecessorID uint64
 }
 
 // CodeFields implements codec.Value.
@@ -42,6 +44,7 @@ func (m *Manifest) CodeFields(c *codec.Codec) {
 		codec.CodeBool(c, &m.hasPredecessor)
 		codec.CodeBytes(c, &m.digest)
 		codec.CodeValues(c, &m.layers)
+		codec.CodeFixed64(c, &m.predecessorID)
 	})
 	if m.Position.Size > placement.MaxDatabaseSize || len(m.layers) > maxLayerCount || countBlocks(m.layers) != placement.CountBlocks(m.Position.Size) {
 		c.Reject("manifest of %d bytes has %d layers with %d blocks", m.Position.Size, len(m.layers), countBlocks(m.layers))
@@ -57,6 +60,14 @@ func codeTime(c *codec.Codec, field *time.Time) {
 
 // GetDownloadSize returns the uncompressed bytes that Series.Extract reads.
 func (m *Manifest) GetDownloadSize() int64 { return int64(countStoredBlocks(m.layers) * blockSize) }
+
+// getID tells m from what another writer has stored under the same sequence number. It is 0 if m has added no layer.
+func (m *Manifest) getID(sequence uint64) uint64 {
+	if len(m.layers) == 0 || m.layers[len(m.layers)-1].sequence != sequence {
+		return 0
+	}
+	return m.layers[len(m.layers)-1].random
+}
 
 func (m *Manifest) summarize() Summary {
 	return Summary{Time: m.Time, Size: m.Position.Size, IsDeleted: !m.Position.Exists}

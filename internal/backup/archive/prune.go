@@ -57,15 +57,20 @@ func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix st
 		points = points[max(countPointsUntil(points, cutoff), 1)-1:]
 		oldest, newest = points[0], points[len(points)-1]
 	}
-	// A stalled writer can have added oldest under the number of a pruned point, on whose layer its successor builds.
-	for _, point := range points[:min(len(points), 2)] {
+	// Stalled writers can have added the first points under the numbers of pruned ones, on whose layers later points build.
+	// Such a point is no predecessor of any other. So after the first real predecessor, no point uses another old layer.
+	var previousID uint64
+	for _, point := range points {
 		manifest, err := s.ReadManifest(ctx, point)
 		if err != nil {
 			return nil, s.ignoreIfPruned(ctx, point, err)
 		} else if result.Name = manifest.Name; !strings.HasPrefix(result.Name, prefix) {
 			return nil, nil
 		}
-		usedLayers = append(usedLayers, manifest.layers...)
+		if previousID != 0 && manifest.predecessorID == previousID {
+			break
+		}
+		usedLayers, previousID = append(usedLayers, manifest.layers...), manifest.getID(point.sequence)
 	}
 	var oldestKeys []string
 	for _, name := range slices.Backward(pointNames) {

@@ -144,20 +144,35 @@ func TestPruneDeletesOnlyOldLayersWithoutAPoint(t *testing.T) {
 }
 
 // A prune with a short retention frees the sequence number of the stalled pass, and one with a long retention retains its point.
-func TestStalledPassMakesNoPruneDeleteALayerInUse(t *testing.T) {
-	f := newFixture(t, nil)
-	f.addPoints("b")
-	manifestKey := f.series.getManifestKey(f.listPoints()[0].sequence + 1)
-	var stallTime time.Time
-	changeAndRunPass(f, f.hookSeries(func(operation, key string) error {
-		if operation == "create" && key == manifestKey {
-			stallTime = time.Now()
-			f.addPoints("ii")
-			f.pruneUntil(time.Now())
+func TestStalledPassesMakeNoPruneDeleteALayerInUse(t *testing.T) {
+	for stalledCount := 1; stalledCount <= 4; stalledCount++ {
+		f := newFixture(t, nil)
+		f.addPoints("b")
+		var stallTimes []time.Time
+		// Each pass stalls before its manifest, while a competing pass takes its number and the next pass starts.
+		var runStalledPass func()
+		runStalledPass = func() {
+			points := f.listPoints()
+			manifestKey := f.series.getManifestKey(points[len(points)-1].sequence + 1)
+			f.changeByte()
+			_, err := f.tryPass(f.hookSeries(func(operation, key string) error {
+				if operation != "create" || key != manifestKey {
+					return nil
+				}
+				stallTimes = append(stallTimes, time.Now())
+				if f.addPoints("i"); len(stallTimes) < stalledCount {
+					runStalledPass()
+				} else {
+					f.addPoints("i")
+					f.pruneUntil(time.Now())
+				}
+				return nil
+			}), stalledCount > 1) // A base names none of the layers that are in use.
+			require.NoError(t, err)
 		}
-		return nil
-	}))
-	f.pruneUntil(stallTime)
-	_, err := f.restoreState(nil)
-	require.NoError(t, err)
+		runStalledPass()
+		f.pruneUntil(stallTimes[0])
+		_, err := f.restoreState(nil)
+		require.NoError(t, err, "%d stalled passes", stalledCount)
+	}
 }

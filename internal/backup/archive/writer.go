@@ -172,7 +172,7 @@ func (w *Writer) newManifest(name string, position wire.Position) *Manifest {
 	pointTime := time.UnixMicro(microseconds).UTC()
 	manifest := &Manifest{Name: name, Time: pointTime, firstTime: pointTime, Position: position, hasPredecessor: w.newestSequence != 0}
 	if w.Newest != nil && w.Newest.Position.Exists {
-		manifest.firstTime = w.Newest.firstTime
+		manifest.firstTime, manifest.predecessorID = w.Newest.firstTime, w.Newest.getID(w.newestSequence)
 	}
 	return manifest
 }
