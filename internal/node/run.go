@@ -71,8 +71,11 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		Zone: configuration.Zone, Weight: configuration.Weight,
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
-		MemorySize:         sysmemory.ReadStatus().TotalSize,
-		ShardOptions:       shardstore.Options{MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20))},
+		MemorySize: sysmemory.ReadStatus().TotalSize,
+		ShardOptions: shardstore.Options{
+			MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20)),
+			FoldConcurrency: runtime.GOMAXPROCS(0) / 2,
+		},
 		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0), RepairRate: configuration.RepairMiBPerSecond << 20, ScrubRate: configuration.ScrubMiBPerSecond << 20},
 		Monitors:           configuration.ListMonitorEndpoints(),
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },

@@ -120,6 +120,9 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 		}
 	}
 	if err == nil {
+		if shard.delaysFlush {
+			s.partFlushes.waitForSharedFlush(s.log)
+		}
 		err = s.log.WaitDurable(sequence)
 	}
 	if err != nil {

@@ -19,6 +19,10 @@ var errNotRetained = errors.New("cannot retain deltas")
 //
 // A fold that only has to free memory is incremental: it may retain small deltas in the log, and leave several runs and gaps in a run file.
 func (s *Store) foldShard(ctx context.Context, shard *shard, isIncremental bool) (err error) {
+	pace := &pacer{ctx: ctx, store: s, shard: shard}
+	if err := pace.waitForPause(); err != nil {
+		return err
+	}
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
 	defer func() { s.noteFoldResult(shard, err) }()
@@ -33,24 +37,24 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, isIncremental bool)
 	if s.checkSpace() != nil {
 		mode = fullDiskMode
 	}
-	err = s.foldShardLocked(ctx, shard, mode, isIncremental)
+	err = s.foldShardLocked(shard, pace, mode, isIncremental)
 	if errors.Is(err, errGapTooSmall) {
-		err = s.foldShardLocked(ctx, shard, mode, isIncremental)
+		err = s.foldShardLocked(shard, pace, mode, isIncremental)
 	}
 	if errors.Is(err, errUnreadableBlock) && !isShortage(err) && (mode != FoldInPlace || isIncremental) {
 		// A patch replaces a bad sector only if the fold writes it. This attempt omits no delta of a window that it writes.
 		if mode != FoldInPlace {
 			mode = foldAllRunFiles
 		}
-		err = s.foldShardLocked(ctx, shard, mode, false)
+		err = s.foldShardLocked(shard, pace, mode, false)
 	}
 	if errors.Is(err, errNotRetained) || mode != fullDiskMode && errors.Is(err, wire.StatusDiskFull) {
-		return s.foldShardLocked(ctx, shard, fullDiskMode, false)
+		return s.foldShardLocked(shard, pace, fullDiskMode, false)
 	}
 	return err
 }
 
-func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode, isIncremental bool) error {
+func (s *Store) foldShardLocked(shard *shard, pace *pacer, mode FoldMode, isIncremental bool) error {
 	shard.mutex.RLock()
 	folded, runs, extent := shard.header, shard.runs, shard.extent
 	shard.mutex.RUnlock()
@@ -69,7 +73,7 @@ func (s *Store) foldShardLocked(ctx context.Context, shard *shard, mode FoldMode
 		retained = selectRetainedSlots(runs, min(extent, folded.FileExtent))
 		runs = excludeSlots(runs, retained)
 	}
-	err := s.writeRuns(shard, &folded, runs, extent, plan, &pacer{ctx: ctx, store: s, shard: shard})
+	err := s.writeRuns(shard, &folded, runs, extent, plan, pace)
 	// Truncating first lets the log use the space. A removal must wait, or a crash would leave a missing file.
 	if err == nil && extent < folded.FileExtent {
 		err = s.truncateFile(shard, &folded, extent)
@@ -249,7 +253,8 @@ func (s *Store) createOwnFile(key Key, state *header) (*shardFile, error) {
 func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, pace *pacer) error {
 	keptRuns := plan.listKeptRuns(w.file)
 	w.excludeOldestRuns(len(keptRuns))
-	w.writesWholeTables = !plan.isAppend
+	// Appended blocks stay in the page cache, because an import is often read at once.
+	w.writesWholeTables, w.bypassesPageCache = !plan.isAppend, !plan.isAppend
 	for position := range w.runReaders {
 		w.runReaders[position].minReadSize = sequentialIOSize
 	}
@@ -333,12 +338,13 @@ func (s *Store) writeWindow(w *window, pace *pacer) error {
 	if _, err := w.findUnreadableBlock(); err != nil {
 		return err
 	}
+	w.shard.tableStamps.raiseBound(w.first, w.begun)
 	return w.storeContent(func(data []byte, offset int64) error {
 		if err := pace.admitWrite(w.file, len(data)); err != nil {
 			return err
 		}
 		s.counters.fileWrittenBytes.Add(uint64(max(len(data), blockSize)))
-		return w.file.writePieces(data, offset)
+		return w.writeRange(data, offset)
 	})
 }
 

@@ -27,7 +27,8 @@ type pacer struct {
 	store *Store
 	shard *shard
 	// cost is that of the writes since the last flush.
-	cost int
+	cost       int
+	hasFlushed bool
 }
 
 // admitWrite ends the current burst if it is full. A nil pacer admits everything.
@@ -53,19 +54,42 @@ func (p *pacer) flushBurst(file *shardFile) error {
 	return p.runFlush(func() error { return p.store.checkFlush(file.Sync()) })
 }
 
-// runFlush calls flush, and then pauses all folds in proportion to its duration.
+// runFlush calls flush, and extends the pause of all folds in proportion to its duration.
+//
+// A fold waits for its first flush before it takes its shard's locks, so a small one never sleeps with them.
 func (p *pacer) runFlush(flush func() error) error {
-	dutyCycle := p.getDutyCycle()
+	dutyCycle, s := p.getDutyCycle(), p.store
 	if dutyCycle >= 1 {
 		return flush()
 	}
-	p.store.pauseLock.acquire()
-	defer p.store.pauseLock.release()
-	start := time.Now()
-	if err := flush(); err != nil {
-		return err
+	s.pauseLock.acquire()
+	defer s.pauseLock.release()
+	if p.hasFlushed {
+		if err := p.waitForPause(); err != nil {
+			return err
+		}
 	}
-	return clock.Sleep(p.ctx, min(time.Duration(float64(time.Since(start))*(1/dutyCycle-1)), maxPause))
+	p.hasFlushed = true
+	start := time.Now()
+	err := flush()
+	pause := s.getRemainingPause() + time.Duration(float64(time.Since(start))*(1/dutyCycle-1))
+	s.pauseEnd.Store(new(time.Now().Add(min(pause, maxPause))))
+	return err
+}
+
+// waitForPause sleeps until the pause of all folds has ended, unless the fold is urgent.
+func (p *pacer) waitForPause() error {
+	if pause := p.store.getRemainingPause(); pause > 0 && p.getDutyCycle() < 1 {
+		return clock.Sleep(p.ctx, pause)
+	}
+	return nil
+}
+
+func (s *Store) getRemainingPause() time.Duration {
+	if end := s.pauseEnd.Load(); end != nil {
+		return max(time.Until(*end), 0)
+	}
+	return 0
 }
 
 func (p *pacer) getDutyCycle() float64 {

@@ -41,7 +41,7 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 		return nil, nil
 	}
 	result := &run{stamp: stamp, partCount: 1, deltas: deltas}
-	minIndex := uint64(0)
+	minIndex, index := uint64(0), make([]runElement, 0, windowSize)
 	for remaining := deltas; len(remaining) > 0; {
 		block, rest, err := delta.ParseBlock(remaining)
 		if err != nil {
@@ -54,10 +54,10 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 			return nil, fmt.Errorf("%w: delta for block %d, expected a block of %v in [%d, %d)",
 				wire.StatusInvalid, block.Index, h.key, minIndex, uint64(maxBlockCount))
 		}
-		result.index = append(result.index, runElement{slot: h.countSlots(block.Index), offset: uint32(len(deltas) - len(remaining))})
+		index = append(index, runElement{slot: h.countSlots(block.Index), offset: uint32(len(deltas) - len(remaining))})
 		minIndex, remaining = block.Index+1, rest
 	}
-	result.index = slices.Clone(result.index) // Growth can leave half of the capacity unused.
+	result.index = slices.Clone(index) // Growth can leave half of the capacity unused.
 	return result, nil
 }
 

@@ -27,7 +27,7 @@ var errGapTooSmall = errors.New("run exceeds its gap")
 // runWriter writes one stored run, with durable direct writes. It opens or creates the file at its first write.
 type runWriter struct {
 	store *Store
-	pace  pacer
+	pace  *pacer
 	file  *shardFile
 	// result describes the file with the runs that stay. It has Size 0 if the file is new.
 	result runFileIndex
@@ -42,7 +42,7 @@ type runWriter struct {
 // startRun keeps the memory of the buffer.
 func (w *runWriter) startRun(state *header, plan foldPlan, pace *pacer) {
 	s := pace.store
-	*w = runWriter{store: s, pace: *pace, index: runIndex{id: s.createGeneration()}, gapEnd: math.MaxInt64, buffer: w.buffer[:0]}
+	*w = runWriter{store: s, pace: pace, index: runIndex{id: s.createGeneration()}, gapEnd: math.MaxInt64, buffer: w.buffer[:0]}
 	if reused := plan.reusedFile; reused != nil {
 		w.result = runFileIndex{reused.reference, slices.Clip(reused.runs[:plan.keptRunCount])}
 		w.index.offset, w.gapEnd = reused.findGap(plan.maxRunSize)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	foldConcurrency = 4
+	minFoldConcurrency = 4
 	// foldBatchDivisor is the ratio of the budget to the least memory for which the shards are listed and sorted.
 	foldBatchDivisor = 32
 	foldRetryDelay   = time.Second
@@ -110,7 +110,7 @@ type foldPool struct {
 }
 
 func newFoldPool(s *Store, signal chan struct{}) *foldPool {
-	return &foldPool{s, make(chan struct{}, foldConcurrency), signal}
+	return &foldPool{s, make(chan struct{}, s.options.FoldConcurrency), signal}
 }
 
 // startFold waits for a slot. It skips a shard that another pool has taken meanwhile.
@@ -195,7 +195,7 @@ func (s *Store) visitSelectedShards(ctx context.Context, predicate func(*foldCan
 	candidates := s.listFoldCandidates()
 	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(a.oldestSegment, b.oldestSegment) })
 	var workers errgroup.Group
-	workers.SetLimit(foldConcurrency)
+	workers.SetLimit(minFoldConcurrency)
 	for _, candidate := range candidates {
 		if ctx.Err() == nil && predicate(&candidate) {
 			workers.Go(func() error { return visit(candidate.shard) })

@@ -58,6 +58,8 @@ type shard struct {
 	// writeLock is held from the validation of a change until it is durable and published.
 	writeLock ioLock
 	stream    stream
+	// delaysFlush is set while the holder of writeLock writes a part that may wait for others; see partFlushes.
+	delaysFlush bool
 	// headerLocation is the log entry that holds header, if that is not the entry of a run.
 	headerLocation *wal.Location
 	// deltaLocations are the entries with deltas, folded or not, that may still be in the log, oldest first.
@@ -82,6 +84,7 @@ type shard struct {
 	pointFiles          atomic.Pointer[pointFiles]
 	isInDescriptorCache bool
 
+	tableStamps tableStamps
 	// runIndexes caches the index of each file of header.RunFiles from its first use on.
 	runIndexes [levelCount]atomic.Pointer[runFileIndex]
 	// unpublishedRunIndex is that of the file which a fold has written, until a header names it.

@@ -70,6 +70,8 @@ type Options struct {
 	// The default uses at most a quarter of the process's descriptors, and is at most 16,384.
 	OpenFileCount int
 	FoldMode      FoldMode
+	// FoldConcurrency limits the folds that run for lack of memory. It is at least minFoldConcurrency.
+	FoldConcurrency int
 	// SavedBlockCount limits the old blocks that pins keep. The default is half of the disk.
 	SavedBlockCount int
 }
@@ -111,8 +113,11 @@ type Store struct {
 	// bufferedShardCount is the number of shards with runs.
 	bufferedShardCount atomic.Int64
 	// runCount counts the runs that were ever added.
-	runCount           atomic.Uint64
+	runCount atomic.Uint64
+	// pauseLock admits one flush of a paced fold at a time, and pauseEnd is the time for the next one.
 	pauseLock          ioLock
+	pauseEnd           atomic.Pointer[time.Time]
+	partFlushes        partFlushes
 	foldSignal         chan struct{}
 	urgentSignal       chan struct{}
 	trimSignal         chan struct{}
@@ -213,6 +218,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
+	o.FoldConcurrency = max(o.FoldConcurrency, minFoldConcurrency)
 	o.SavedBlockCount = cmp.Or(o.SavedBlockCount, int(diskCapacity/undoCapacityDivisor/blockSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnFatalError == nil {

@@ -31,6 +31,7 @@ func getWindowSpan(first, limit slot) span {
 // A fold can write the file while a window reads it. That is harmless: the fold
 // only changes bytes and table entries that the reader's deltas replace.
 type window struct {
+	store *Store
 	shard *shard
 	file  *shardFile
 	// begun is the highest valid stamp. A higher one means that the log has lost entries.
@@ -43,6 +44,9 @@ type window struct {
 	// writesWholeTables makes a write load its window from the first slot, and clear the table entries beyond the span.
 	writesWholeTables bool
 
+	// bypassesPageCache makes the large transfers of blocks use unbufferedFile, which is opened on demand.
+	bypassesPageCache bool
+	unbufferedFile    *shardFile
 	// copiedWindows has the frozen windows that a fold has written to the shard file.
 	copiedWindows big.Int
 
@@ -76,7 +80,7 @@ type windowBlock struct {
 
 func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
 	w := s.windows.Get().(*window)
-	w.shard, w.file, w.begun, w.overlay, w.reportsDamage = shard, file, begun, deltas, true
+	w.store, w.shard, w.file, w.begun, w.overlay, w.reportsDamage = s, shard, file, begun, deltas, true
 	if file != nil {
 		for _, opened := range file.runFiles {
 			w.addRunReaders(opened)
@@ -87,6 +91,8 @@ func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas
 
 func (s *Store) returnWindow(w *window) {
 	w.shard, w.file, w.overlay, w.frozen = nil, nil, nil, nil
+	w.unbufferedFile.closeFile()
+	w.bypassesPageCache, w.unbufferedFile = false, nil
 	w.copiedWindows.SetUint64(0)
 	w.excludeOldestRuns(len(w.runReaders))
 	clear(w.deltas)
@@ -139,7 +145,7 @@ func (w *window) loadTable(blocks span, predicate func(*windowBlock) bool) {
 	w.selectBlocks(predicate)
 }
 
-// loadChanges is loadTable for the blocks that may have changed after version since. It reads no run file if there are none.
+// loadChanges is loadTable for the blocks that may have changed after version since. If there are none, it reads no run file, and mostly no table.
 func (w *window) loadChanges(blocks span, since uint64) {
 	isChanged := func(block *windowBlock) bool { return block.checksum == 0 || block.stamp > since }
 	var maxStamp uint64
@@ -147,6 +153,11 @@ func (w *window) loadChanges(blocks span, since uint64) {
 		maxStamp = max(maxStamp, w.runReaders[position].index.getWindow(blocks.first).maxStamp)
 	}
 	w.loadOverlay(blocks)
+	if maxStamp <= since && w.frozen == nil && w.shard.tableStamps.isUnchanged(blocks.first, since) &&
+		!slices.ContainsFunc(w.deltas, func(change overlayDelta) bool { return change.stamp > since }) {
+		clear(w.blocks[:w.getSize()])
+		return
+	}
 	w.selectBlocks(isChanged)
 	if maxStamp > since || slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return block.isSelected }) {
 		overlayCount := len(w.deltas)
@@ -209,7 +220,7 @@ func selectAll(*windowBlock) bool { return true }
 func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 	needsRead := func(block *windowBlock) bool { return block.isSelected && !block.isWhole || block.isPadding }
 	for first, end := range w.findRanges(needsRead) {
-		if w.readStored(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))) == nil {
+		if w.readRange(content[first*blockSize:end*blockSize], getBlockOffset(w.first+slot(first))) == nil {
 			continue
 		}
 		// A bad sector fails the whole range.

@@ -74,6 +74,8 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if part.IsLast && part.Base == 0 && hadContent {
 		next.Replacement = replacementWritten
 	}
+	shard.delaysFlush = s.partFlushes.admitPart(shard.key.Name, part)
+	defer func() { shard.delaysFlush = false }()
 	if err := s.applyRun(shard, next, added, part.BlockCount); err != nil {
 		return err
 	}
