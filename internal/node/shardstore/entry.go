@@ -148,6 +148,8 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 func (s *Store) publishHeader(shard *shard, next header, added *run, location wal.Location) (obsolete []wal.Location) {
 	files := s.openNextPointFiles(shard, &next)
 	defer func() { files.releaseFiles() }()
+	var deadRuns []*runIndex
+	defer func() { s.dropCachedPages(deadRuns) }() // Reads continue meanwhile.
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	obsolete = s.releaseRuns(shard, next, added != nil)
@@ -158,7 +160,7 @@ func (s *Store) publishHeader(shard *shard, next header, added *run, location wa
 	if next.AppliedLSN != shard.header.AppliedLSN {
 		shard.extent = shard.countSlots(next.BlockCount)
 	}
-	shard.publishRunIndexes(next.RunFiles)
+	deadRuns = shard.publishRunIndexes(next.RunFiles)
 	files = shard.swapPointFilesLocked(&next, files)
 	next.Name = shard.key.Name
 	shard.header, shard.headerLocation = next, nil

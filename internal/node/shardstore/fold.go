@@ -223,7 +223,11 @@ func (s *Store) openFoldedFiles(shard *shard, state header, plan foldPlan) (*sha
 		return nil, err
 	}
 	for level, reference := range references {
-		if reference.ID == 0 || plan.isAppend {
+		// A fold needs only the index of a file whose runs all stay.
+		index := shard.findRunFileIndex(level, reference)
+		isKept := level < plan.firstLevel || level == newerLevel && plan.keptRunCount == len(index.listRuns())
+		if reference.ID == 0 || plan.isAppend || isKept && index != nil {
+			file.runFiles[level].index = index
 			continue
 		}
 		if file.runFiles[level], err = s.openRunFile(shard, level, reference, disk.OpenUnbuffered); err != nil {
@@ -265,6 +269,9 @@ func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, p
 	m := s.mergers.Get().(*merger)
 	defer s.returnMerger(m)
 	m.output.startRun(state, plan, pace)
+	for position := range w.runReaders {
+		w.runReaders[position].cache = m.output.cache
+	}
 	m.fileExtent, m.keptRuns, m.writesWholeWindows = state.FileExtent, keptRuns, plan.writesWholeWindows
 	// The incomplete reference lets the caller remove a new file after a failure.
 	state.RunFiles[plan.getOutputLevel()] = m.output.result.reference

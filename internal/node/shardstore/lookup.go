@@ -74,6 +74,7 @@ func (s *Store) findOrCreateShard(key Key) *shard {
 			shard.header.Serial, shard.header.FoldedSerial = end, end
 		}
 		s.groups[group][key] = shard
+		s.shardChangeCount.Add(1)
 	}
 	return s.groups[group][key]
 }
@@ -82,6 +83,7 @@ func (s *Store) forgetShard(key Key) {
 	group := s.options.Layout.GetShardGroup(key.Name, key.Shard)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.shardChangeCount.Add(1)
 	if delete(s.groups[group], key); len(s.groups[group]) == 0 {
 		delete(s.groups, group)
 	}

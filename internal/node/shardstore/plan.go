@@ -48,6 +48,8 @@ type foldPlan struct {
 	maxRunSize   int64
 	// writesWholeWindows keeps the deltas of a window together, in the shard file if one of them is due.
 	writesWholeWindows bool
+	// servesReads makes the merge use the read cache for its inputs, and put its run there.
+	servesReads bool
 	// isAppend says that the shard may have blocks beyond the written ones, whose table entries must stay.
 	isAppend bool
 }
@@ -74,17 +76,19 @@ func (h *shard) selectPlan(mode FoldMode, state *header, runs []*run, extent slo
 	if needsMerge && plan.firstLevel == levelCount && newer.ID != 0 {
 		plan = foldPlan{firstLevel: newerLevel, writesRunFile: true}
 	}
-	isLazy := mode != FoldEagerly && !needsMerge && !h.isMergeCheaperThanReads(estimateRunSize(runs, extent))
+	servesReads := needsMerge || h.isMergeCheaperThanReads(estimateRunSize(runs, extent))
+	isLazy := !servesReads && mode != FoldEagerly
 	switch {
 	case !plan.writesRunFile || mode == foldAllRunFiles || state.RunFiles.getEnd() > extent:
 	case state.Image != nil && state.FoldedVersion == 0:
 		plan.firstLevel = newerLevel // A snapshot never folds again, so its older run file can stay shared.
 	case !isIncremental:
 	case newer.ID == 0:
-		return planTieredFold(state, nil, runs, extent, isLazy)
+		plan = planTieredFold(state, nil, runs, extent, isLazy)
 	case h.reusableRunFile != nil && h.reusableRunFile.reference == newer:
-		return planTieredFold(state, h.reusableRunFile, runs, extent, isLazy)
+		plan = planTieredFold(state, h.reusableRunFile, runs, extent, isLazy)
 	}
+	plan.servesReads = servesReads
 	return plan
 }
 

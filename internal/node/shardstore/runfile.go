@@ -170,12 +170,25 @@ func (h *shard) findRunFileIndex(level int, reference runReference) *runFileInde
 }
 
 // publishRunIndexes keeps only the indexes of next in memory, once it replaces the header's manifest. The caller holds mutex.
-func (h *shard) publishRunIndexes(next manifest) {
-	if next != h.header.RunFiles {
-		for level, reference := range next {
-			h.runIndexes[level].Store(h.findRunFileIndex(level, reference))
+func (h *shard) publishRunIndexes(next manifest) (deadRuns []*runIndex) {
+	if next == h.header.RunFiles {
+		return nil
+	}
+	for level, reference := range next {
+		index := h.findRunFileIndex(level, reference)
+		for _, previous := range h.runIndexes[level].Swap(index).listRuns() {
+			if !slices.Contains(index.listRuns(), previous) {
+				deadRuns = append(deadRuns, previous)
+			}
 		}
-		h.unpublishedRunIndex.Store(nil)
+	}
+	h.unpublishedRunIndex.Store(nil)
+	return deadRuns
+}
+
+func (s *Store) dropCachedPages(runs []*runIndex) {
+	for _, dead := range runs {
+		s.readCache.Load().DropPages(dead.getCacheKey(dead.offset), len(dead.pageSlots))
 	}
 }
 

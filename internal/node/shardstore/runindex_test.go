@@ -66,8 +66,8 @@ func FuzzReadRunFile(f *testing.F) {
 		content := slices.Concat(pages, encoding)
 		_, err = opened.WriteAt(content, 0)
 		require.NoError(t, err)
-		file, size := shardFile{File: opened, path: "run"}, int64(len(content))
-		loaded, err := readRunFileIndex(&file, runReference{Size: size, indexLocation: indexLocation{int64(len(pages)), size, xxh3.Hash(encoding)}})
+		file, size := &shardFile{File: opened, path: "run"}, int64(len(content))
+		loaded, err := readRunFileIndex(file, runReference{Size: size, indexLocation: indexLocation{int64(len(pages)), size, xxh3.Hash(encoding)}})
 		if err != nil {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"github.com/pumice-fleetworks/picket/internal/node/readcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 )
@@ -63,10 +64,12 @@ func (x *runIndex) decodeRecords(deltas []overlayDelta, records []byte, blocks s
 
 // runReader reads and decodes the deltas of one stored run. All its reads are aligned.
 type runReader struct {
-	file  shardFile
+	file  *shardFile
 	index *runIndex
 	// minReadSize is the read-ahead of a merge.
 	minReadSize int64
+	// cache is nil unless the reader may skip the disk.
+	cache *readcache.Cache
 	// buffer holds the file's bytes from bufferOffset on.
 	buffer       []byte
 	bufferOffset int64
@@ -106,7 +109,9 @@ func (r *runReader) readPages(offset, end int64) []byte {
 	if offset < r.bufferOffset || end > r.bufferOffset+int64(len(r.buffer)) {
 		size := min(max(end, offset+r.minReadSize), alignToPage(r.index.IndexOffset)) - offset
 		r.buffer, r.bufferOffset = resizeAligned(r.buffer, int(size)), offset
-		_ = r.file.readPadded(r.buffer, offset) // Each page that it misses fails its checksum.
+		if !r.cache.LoadPages(r.index.getCacheKey(offset), r.buffer) {
+			_ = r.file.readPadded(r.buffer, offset) // Each page that it misses fails its checksum.
+		}
 	}
 	return r.buffer[offset-r.bufferOffset : end-r.bufferOffset]
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/pumice-fleetworks/picket/internal/node/readcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -32,6 +33,8 @@ type runWriter struct {
 	// result describes the file with the runs that stay. It has Size 0 if the file is new.
 	result runFileIndex
 	index  runIndex
+	// cache, which may be nil, gets the pages.
+	cache *readcache.Cache
 	// gapEnd is the offset of the next live run.
 	gapEnd int64
 	// buffer holds the pages from bufferOffset on, without their checksums. It never grows, and so stays aligned.
@@ -43,6 +46,9 @@ type runWriter struct {
 func (w *runWriter) startRun(state *header, plan foldPlan, pace *pacer) {
 	s := pace.store
 	*w = runWriter{store: s, pace: pace, index: runIndex{id: s.createGeneration()}, gapEnd: math.MaxInt64, buffer: w.buffer[:0]}
+	if plan.servesReads {
+		w.cache = s.readCache.Load()
+	}
 	if reused := plan.reusedFile; reused != nil {
 		w.result = runFileIndex{reused.reference, slices.Clip(reused.runs[:plan.keptRunCount])}
 		w.index.offset, w.gapEnd = reused.findGap(plan.maxRunSize)
@@ -123,6 +129,8 @@ func (w *runWriter) writeBuffer(size int) error {
 		_, err := w.file.WriteAt(w.buffer[:size], w.bufferOffset)
 		return err
 	})
+	pagesEnd := w.index.offset + int64(len(w.index.pageSlots))*runPageSize
+	w.cache.StorePages(w.index.getCacheKey(w.bufferOffset), w.buffer[:max(min(end, pagesEnd)-w.bufferOffset, 0)], readcache.HighPriority)
 	w.buffer, w.bufferOffset = append(w.buffer[:0], w.buffer[size:]...), end
 	return err
 }

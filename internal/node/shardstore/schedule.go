@@ -89,6 +89,12 @@ func (s *Store) waitAfterFailure(ctx context.Context, err error, retrySignal cha
 	return ctx.Err() == nil
 }
 
+// shardList has the shards of a store whose shardChangeCount was changeCount.
+type shardList struct {
+	changeCount uint64
+	shards      []*shard
+}
+
 type foldCandidate struct {
 	shard                       *shard
 	oldestSegment, foldedSerial uint64
@@ -146,7 +152,7 @@ func (p *foldPool) foldDueShards(ctx context.Context) {
 		return
 	}
 	candidates := s.listFoldCandidates()
-	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.priority, a.priority) })
+	slices.SortFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.priority, a.priority) })
 	for _, candidate := range candidates {
 		if (candidate.runCount >= maxRunCount || candidate.shard.needsMergeForReads() || excessSize > 0 && candidate.runCount > 0) && !candidate.shard.isScheduled.Load() {
 			excessSize -= candidate.pendingSize
@@ -162,7 +168,7 @@ func (p *foldPool) foldLargestShards(ctx context.Context) {
 		return
 	}
 	candidates := p.store.listFoldCandidates()
-	slices.SortStableFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.pendingSize, a.pendingSize) })
+	slices.SortFunc(candidates, func(a, b foldCandidate) int { return cmp.Compare(b.pendingSize, a.pendingSize) })
 	for _, candidate := range candidates {
 		if urgentSize > 0 && candidate.runCount > 0 && !candidate.shard.isScheduled.Load() && !candidate.shard.fileLock.isHeld() {
 			urgentSize -= candidate.pendingSize
@@ -204,8 +210,19 @@ func (s *Store) visitSelectedShards(ctx context.Context, predicate func(*foldCan
 	return workers.Wait()
 }
 
+// listAllShards returns a shared list in a repeatable order.
+func (s *Store) listAllShards() []*shard {
+	changeCount := s.shardChangeCount.Load()
+	list := s.shardList.Load()
+	if list == nil || list.changeCount != changeCount {
+		list = &shardList{changeCount, s.collectShards(s.ListGroups())}
+		s.shardList.Store(list)
+	}
+	return list.shards
+}
+
 func (s *Store) listFoldCandidates() []foldCandidate {
-	shards := s.collectShards(s.ListGroups())
+	shards := s.listAllShards()
 	candidates := make([]foldCandidate, len(shards))
 	for index, shard := range shards {
 		shard.mutex.RLock()

@@ -145,7 +145,8 @@ func BenchmarkSteadyState(b *testing.B) {
 	for _, keys := range []string{"uniform", "zipf"} {
 		b.Run(keys+"/in-place", func(b *testing.B) { measureSteadyState(b, shardstore.FoldInPlace, keys == "zipf", 80_000) })
 		// With uniform keys, that many commits write each window back about twice.
-		b.Run(keys+"/by-cost", func(b *testing.B) { measureSteadyState(b, shardstore.FoldByCost, keys == "zipf", 1_200_000) })
+		b.Run(keys+"/eager", func(b *testing.B) { measureSteadyState(b, shardstore.FoldEagerly, keys == "zipf", 1_200_000) })
+		b.Run(keys+"/lazy", func(b *testing.B) { measureSteadyState(b, shardstore.FoldByCost, keys == "zipf", 1_200_000) })
 	}
 }
 
@@ -177,18 +178,23 @@ func measureSteadyState(b *testing.B, mode shardstore.FoldMode, isSkewed bool, c
 	}
 	writeCommits()
 	fileSystem.reportUsage(b, "commit", commitCount, writeCommits)
-	require.NoError(b, store.FoldAll())
+	time.Sleep(time.Second) // The running folds end.
 	b.ReportMetric(float64(getRunFilesSize(b, directory))/benchmarkDataSize, "run-B/data-B")
-	fileSystem.reportUsage(b, "miss", benchmarkShardCount*benchmarkBlockCount, func() {
-		for w, blocks := range contents {
-			for _, index := range w.random.Perm(len(blocks)) {
-				result := store.ReadPointBlocks(w.createRead(uint64(index)))
-				if result == nil || string(result.Data) != string(blocks[index]) {
-					b.Fatalf("block %d of %s differs from its last commit", index, w.name)
+	readBlocks := func(unit string, readCount int) {
+		fileSystem.reportUsage(b, unit, benchmarkShardCount*readCount, func() {
+			for w, blocks := range contents {
+				for step := range readCount {
+					index := step * 7919 % len(blocks)
+					if result := store.ReadPointBlocks(w.createRead(uint64(index))); result == nil || string(result.Data) != string(blocks[index]) {
+						b.Fatalf("block %d of %s differs from its last commit", index, w.name)
+					}
 				}
 			}
-		}
-	})
+		})
+	}
+	// The first reads after a failover find an empty cache, and precede the merge that they cause.
+	readBlocks("first-miss", 250)
+	readBlocks("miss", benchmarkBlockCount)
 }
 
 func listRunFiles(t testing.TB, fileSystem disk.FileSystem) (paths []string) {

@@ -95,6 +95,9 @@ type Store struct {
 	references       *fileReferences
 	droppedFences    droppedFences
 
+	// shardChangeCount counts the additions to groups and the removals.
+	shardChangeCount atomic.Uint64
+	shardList        atomic.Pointer[shardList]
 	// generationCount counts the calls of createGeneration.
 	generationCount atomic.Uint64
 

@@ -105,7 +105,7 @@ func (w *window) addRunReaders(source runFile) {
 	for _, stored := range source.index.listRuns() {
 		w.runReaders = slices.Grow(w.runReaders, 1)[:len(w.runReaders)+1]
 		r := &w.runReaders[len(w.runReaders)-1]
-		*r = runReader{file: *source.file, index: stored, buffer: r.buffer[:0], decoder: r.decoder}
+		*r = runReader{file: source.file, index: stored, buffer: r.buffer[:0], decoder: r.decoder}
 	}
 }
 
@@ -114,7 +114,7 @@ func (w *window) excludeOldestRuns(count int) {
 	readers := w.runReaders
 	for position := range readers {
 		if position < count {
-			readers[position].file, readers[position].index = shardFile{}, nil
+			readers[position].file, readers[position].index = nil, nil
 		} else if count > 0 {
 			readers[position-count], readers[position] = readers[position], readers[position-count]
 		}
