@@ -17,7 +17,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "fleet", Short: "Measure a new cluster under the load of many application processes", SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newInitCommand(), newMachineCommand(), newReportCommand(), newLoopbackCommand(), newOverloadCommand(), newOpenCommand(), newWorkerCommand())
+	root.AddCommand(newRunCommand(), newInitCommand(), newMachineCommand(), newReportCommand(), newLoopbackCommand(), newOverloadCommand(), newOpenCommand(), newNodeCommand(), newWorkerCommand())
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := root.ExecuteContext(ctx)
 	if stop(); err != nil {
