@@ -188,7 +188,11 @@ func (r *incidentRun) runIncident() {
 
 func (in *incident) noteGroupSizes() {
 	for _, group := range in.monitors.getMap().Groups {
-		in.minMemberCount = min(in.minMemberCount, len(group.Members), in.NodeCount)
+		memberCount := len(group.Members)
+		if group.ChangeGeneration != 0 && !group.IsRemoval() && len(group.Replaced) == 0 {
+			memberCount-- // Until an added member has caught up, commits may be only on a majority of the others.
+		}
+		in.minMemberCount = min(in.minMemberCount, memberCount, in.NodeCount)
 	}
 }
 
