@@ -182,6 +182,7 @@ func Start(options Options) (*Node, error) {
 		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),
 		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),
 	}
+	history.UseCommitLog(locks.StoreHistory)
 	if logged := locks.GetHistory(); logged != nil {
 		history.AddStoredHistory(logged)
 	}

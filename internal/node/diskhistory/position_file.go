@@ -7,10 +7,12 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
 // The position file is empty, so a rename replaces it atomically, also on a full disk, and no damage to a file's content changes it.
@@ -122,11 +124,24 @@ func (t *Tracker) renameFile(position *storedPosition) (err error) {
 	return nil
 }
 
+// UseCommitLog lets StorePosition try storeInLog first, which makes the current history durable. It must precede Join.
+// On a busy node that shares the flush of commits, whereas a rename waits for the file system's journal.
+func (t *Tracker) UseCommitLog(storeInLog func() error) { t.storeInLog = storeInLog }
+
 // StorePosition is BeginWrite for a write outside the commit log. It returns when the position is durable.
 func (t *Tracker) StorePosition() error {
-	if history := t.BeginWrite(); history == nil || history == t.stored.Load().history {
+	history, stored := t.BeginWrite(), t.stored.Load().history
+	if history == nil || history == stored {
 		return nil
 	}
+	// The file gets each timeline, so a disk that loses its commit log forgets only ticks. Release 0.2.1 must be able to read a log on timeline 0.
+	if id := history.GetPosition().TimelineID; id != 0 && id == stored.GetPosition().TimelineID && t.storeInLog != nil && t.storeInLog() == nil {
+		return nil
+	}
+	return t.updateFile()
+}
+
+func (t *Tracker) updateFile() error {
 	t.storeLock <- struct{}{}
 	defer func() { <-t.storeLock }()
 	next := storedPosition{t.current.Load(), t.GetRecoveryID()}
@@ -148,8 +163,12 @@ func (t *Tracker) AwaitFirstWrite(ctx context.Context) bool {
 // RunStores stores each position from the first write on, until ctx ends. The tick that follows
 // the report of a write is what shows, after a restore of the monitors, that they have lost the write.
 func (t *Tracker) RunStores(ctx context.Context, logger *slog.Logger) {
-	for t.AwaitFirstWrite(ctx) {
-		if err := t.StorePosition(); err != nil {
+	for updateTime := time.Now(); t.AwaitFirstWrite(ctx); {
+		err := t.StorePosition()
+		if err == nil && time.Since(updateTime) >= servertiming.PositionFileInterval {
+			updateTime, err = time.Now(), t.updateFile()
+		}
+		if err != nil {
 			logger.Warn("cannot store the history position", "error", err)
 		}
 		select {

@@ -4,9 +4,11 @@ import (
 	"encoding/base64"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
 func createFile(t *testing.T, fileSystem disk.FileSystem, name string, flags disk.OpenFlags) disk.File {
@@ -74,6 +77,35 @@ func TestGuardedWriteFailsUntilThePositionIsDurable(t *testing.T) {
 			require.NoError(t, writeDurably(), "an unchanged position needs no I/O")
 		}
 	}
+}
+
+func TestCommitLogStoresOnlyTicksOfTheFilesTimeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := memdisk.New(memdisk.Options{})
+		tracker := openWritableTracker(t, fileSystem, createHistory(40))
+		var isLogFull atomic.Bool
+		tracker.UseCommitLog(func() error {
+			if isLogFull.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		go tracker.RunStores(t.Context(), slog.New(slog.DiscardHandler))
+		requireFileTick := func(history *placement.History, expected uint64) {
+			t.Helper()
+			require.NoError(t, tracker.AdoptHistory(history))
+			require.NoError(t, tracker.StorePosition())
+			synctest.Wait()
+			require.Equal(t, expected, readDurableTick(t, fileSystem))
+		}
+		requireFileTick(createHistory(40), 40)
+		requireFileTick(createHistory(50), 40)
+		time.Sleep(servertiming.PositionFileInterval)
+		requireFileTick(createHistory(60), 60)
+		requireFileTick(createHistory(70, createElections(70, 1)...), 70)
+		isLogFull.Store(true)
+		requireFileTick(createHistory(80, createElections(70, 1)...), 80)
+	})
 }
 
 func TestRunStoresStoresEachPositionAfterTheFirstWrite(t *testing.T) {

@@ -49,6 +49,8 @@ type Tracker struct {
 	fileSystem disk.FileSystem
 	// initial is what the disk had at the start.
 	initial placement.History
+	// storeInLog is the argument of UseCommitLog, or nil.
+	storeInLog func() error
 	// written is closed in the state Written, and storeRequest wakes RunStores.
 	written, storeRequest chan struct{}
 

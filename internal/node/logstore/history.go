@@ -1,12 +1,15 @@
 package logstore
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
+
+var errIdleLog = errors.New("the commit log is idle")
 
 // historyState is the last entry of kindHistory. Such an entry precedes the first mutation
 // under a new history position, so it shares that mutation's flush, and an idle log gets none.
@@ -15,10 +18,13 @@ type historyState struct {
 	beginWrite func() *placement.History
 	// stored is set after its entry has been appended.
 	stored atomic.Pointer[placement.History]
+	// isActive says that the log has had an entry since the last one of StoreHistory.
+	isActive atomic.Bool
 
 	// mutex is locked after all others.
 	mutex    sync.Mutex
 	location wal.Location
+	sequence wal.Sequence
 }
 
 // GetHistory returns the history under which the last mutation was made, or nil.
@@ -29,6 +35,9 @@ func (s *Store) recordHistory(appendBytes appendFunc) error {
 	h := &s.history
 	if h.beginWrite == nil {
 		return nil
+	}
+	if !h.isActive.Load() {
+		h.isActive.Store(true)
 	}
 	// On timeline 0, release 0.2.1 must still be able to read the log.
 	if history := h.beginWrite(); history == nil || history == h.stored.Load() || len(history.Timelines) == 0 {
@@ -42,9 +51,28 @@ func (s *Store) recordHistory(appendBytes appendFunc) error {
 	return nil
 }
 
+// StoreHistory makes the result of Options.BeginWrite durable, which must have timelines. It fails if the log is idle:
+// an entry moves the position that the node reports, that report is a tick, and each tick would so cause the next.
+func (s *Store) StoreHistory() (err error) {
+	h := &s.history
+	h.mutex.Lock()
+	if history := h.beginWrite(); history != h.stored.Load() {
+		if err = errIdleLog; h.isActive.Swap(false) {
+			err = s.writeHistoryLocked(history, s.commitLog.Append)
+		}
+	}
+	sequence := h.sequence
+	h.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.WaitDurable(sequence)
+}
+
 func (s *Store) writeHistoryLocked(history *placement.History, appendBytes appendFunc) error {
-	location, _, err := s.appendEntry(entry{kind: kindHistory, history: new(history.GetAnnouncement())}, appendBytes)
+	location, sequence, err := s.appendEntry(entry{kind: kindHistory, history: new(history.GetAnnouncement())}, appendBytes)
 	if err == nil {
+		s.history.sequence = sequence
 		s.history.setEntry(history, location, s.commitLog.Free)
 	}
 	return err

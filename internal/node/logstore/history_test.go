@@ -60,6 +60,18 @@ func TestHistorySharesTheFlushOfTheNextRecord(t *testing.T) {
 	})
 }
 
+func TestStoreHistoryNeedsAMutationSinceItsLastEntry(t *testing.T) {
+	f := newHistoryFixture(t, memdisk.New(memdisk.Options{}))
+	f.current.Store(createHistory(90))
+	createCommitter(t, f.store)(f.store.SetCatchUpGeneration(0, 1))
+	for index, expected := range []error{nil, errIdleLog} {
+		f.current.Store(createHistory(91 + uint64(index)))
+		require.ErrorIs(t, f.store.StoreHistory(), expected)
+		require.ErrorIs(t, f.store.StoreHistory(), expected, "an unchanged history")
+		require.Equal(t, createHistory(91), f.readDurableHistory())
+	}
+}
+
 // The record with LSN n is written under tick n.
 func TestNoRecordSurvivesACrashWithoutItsHistory(t *testing.T) {
 	for seed := range uint64(20) {

@@ -154,6 +154,8 @@ const RecordRateInterval = 200 * time.Millisecond
 const (
 	// RecoveryTimeout aborts an attempt. It allows for copying logs of several GiB, and a repeated attempt keeps those copies.
 	RecoveryTimeout = 5 * time.Minute
+	// PositionFileInterval separates the renames of a position file while the commit log stores the ticks.
+	PositionFileInterval = 30 * time.Second
 	// PositionHoldTimeout bounds the time for which a node keeps the history position that it has reported to `restore-map`.
 	PositionHoldTimeout = time.Minute
 	// RecoveryStartTimeout bounds the wait for a node that is starting, or that has stopped and is not marked down yet.
