@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 func (s *scenario) copyServersWithoutE() (restoreServers func()) { return s.copyServers("ABCD") }
@@ -339,6 +340,13 @@ func TestReadTransactionIgnoresAProcessThatMissedARestore(t *testing.T) {
 		resume()
 		time.Sleep(10 * time.Second)
 
+		// A and B answer late, so E is among the first three that answer.
+		time.AfterFunc(100*time.Millisecond, s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if _, isPin := message.Request.(*wire.PinShard); !isPin && (message.Server == s.getMember('A').name || message.Server == s.getMember('B').name) {
+				return simnet.Hold
+			}
+			return simnet.Deliver
+		}))
 		value, err := readSecondBlock(reader)
 		if err == nil {
 			s.requireEqual("second block", value, "a")
