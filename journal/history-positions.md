@@ -51,6 +51,7 @@ A small model, which is not in this repository, had compared variants of the las
 - A commit has no new field, round trip or flush. The first write after a tick adds one entry to the commit log.
 - Under load, each node at first renamed its position file and flushed its directory about once a second, and a flush of its shards could wait for that. It now relies on the commit log's entry, and renames every 30 s.
   A node that loses its commit log so forgets up to 30 s of ticks. An idle log gets no entry, because its report would be the next tick, without end.
+  The first version used the log after any entry. That doubled the ticks of a quiet cluster, and the flushes that its nodes report at once, so it now needs 16 entries in a tick.
 - Monitors that are restored by even a few seconds conflict with the nodes, and need `restore-map`. Release 0.2.1 sometimes recovered from that unattended.
 - The product was expected to shrink, and did not. The main commit removed about 900 lines and added 1,400.
 

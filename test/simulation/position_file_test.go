@@ -13,7 +13,7 @@ func TestBusyNodeStoresTicksWithoutRenames(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		owner := s.openOn("ABC")
 		commitFor := func(duration time.Duration) {
-			for start := time.Now(); time.Since(start) < duration; time.Sleep(20 * time.Millisecond) {
+			for start := time.Now(); time.Since(start) < duration; time.Sleep(10 * time.Millisecond) {
 				owner.requireCommit(0, "value")
 			}
 		}
@@ -29,8 +29,8 @@ func TestBusyNodeStoresTicksWithoutRenames(t *testing.T) {
 		})
 		getTick := func() uint64 { return s.monitors.getMap().History.Tick }
 		firstTick := getTick()
-		commitFor(10 * time.Second)
-		s.requireEqual("the load causes ticks", getTick() >= firstTick+5, true)
+		commitFor(5 * time.Second)
+		s.requireEqual("the load causes ticks", getTick() >= firstTick+3, true)
 		s.requireEqual("renames beyond the periodic one", max(renameCount.Load(), 1)-1, uint64(0))
 
 		owner.client.killProcess()

@@ -9,6 +9,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
+// minBusyEntryCount is the number of entries in one tick below which the log counts as idle.
+// A quiet node reports each flush at once, and further flushes would use up the rate limit of those reports.
+const minBusyEntryCount = 16
+
 var errIdleLog = errors.New("the commit log is idle")
 
 // historyState is the last entry of kindHistory. Such an entry precedes the first mutation
@@ -18,8 +22,8 @@ type historyState struct {
 	beginWrite func() *placement.History
 	// stored is set after its entry has been appended.
 	stored atomic.Pointer[placement.History]
-	// isActive says that the log has had an entry since the last one of StoreHistory.
-	isActive atomic.Bool
+	// entryCount counts the entries since the last one of kindHistory, up to about minBusyEntryCount.
+	entryCount atomic.Uint32
 
 	// mutex is locked after all others.
 	mutex    sync.Mutex
@@ -36,8 +40,8 @@ func (s *Store) recordHistory(appendBytes appendFunc) error {
 	if h.beginWrite == nil {
 		return nil
 	}
-	if !h.isActive.Load() {
-		h.isActive.Store(true)
+	if h.entryCount.Load() < minBusyEntryCount {
+		h.entryCount.Add(1)
 	}
 	// On timeline 0, release 0.2.1 must still be able to read the log.
 	if history := h.beginWrite(); history == nil || history == h.stored.Load() || len(history.Timelines) == 0 {
@@ -57,7 +61,7 @@ func (s *Store) StoreHistory() (err error) {
 	h := &s.history
 	h.mutex.Lock()
 	if history := h.beginWrite(); history != h.stored.Load() {
-		if err = errIdleLog; h.isActive.Swap(false) {
+		if err = errIdleLog; h.entryCount.Load() >= minBusyEntryCount {
 			err = s.writeHistoryLocked(history, s.commitLog.Append)
 		}
 	}
@@ -73,6 +77,7 @@ func (s *Store) writeHistoryLocked(history *placement.History, appendBytes appen
 	location, sequence, err := s.appendEntry(entry{kind: kindHistory, history: new(history.GetAnnouncement())}, appendBytes)
 	if err == nil {
 		s.history.sequence = sequence
+		s.history.entryCount.Store(0)
 		s.history.setEntry(history, location, s.commitLog.Free)
 	}
 	return err

@@ -60,10 +60,12 @@ func TestHistorySharesTheFlushOfTheNextRecord(t *testing.T) {
 	})
 }
 
-func TestStoreHistoryNeedsAMutationSinceItsLastEntry(t *testing.T) {
+func TestStoreHistoryNeedsABusyLog(t *testing.T) {
 	f := newHistoryFixture(t, memdisk.New(memdisk.Options{}))
 	f.current.Store(createHistory(90))
-	createCommitter(t, f.store)(f.store.SetCatchUpGeneration(0, 1))
+	for generation := range uint64(minBusyEntryCount + 1) {
+		createCommitter(t, f.store)(f.store.SetCatchUpGeneration(0, generation+1))
+	}
 	for index, expected := range []error{nil, errIdleLog} {
 		f.current.Store(createHistory(91 + uint64(index)))
 		require.ErrorIs(t, f.store.StoreHistory(), expected)
