@@ -23,7 +23,7 @@ type channel struct {
 	session *session
 	index   uint32
 	memory  *engineabi.ChannelMemory
-	// handle is that of the open file, or noHandle. The handle in a message is ignored.
+	// handle is that of the open file, or noHandle. A message names a file by the index of its channel.
 	handle      atomic.Int64
 	submissions [engineabi.RequestsPerChannel]chan struct{}
 }
@@ -136,6 +136,14 @@ func (c *channel) serveRequest(requestIndex uint32, call *engine.Call) (err erro
 	}
 	if size < 0 || size > len(payload) || getRequestIndex(operation) != requestIndex || (handle == noHandle) != (operation == engineabi.OpOpen) {
 		return fmt.Errorf("invalid message %+v in request %d of a channel with handle %d", *call.Message, requestIndex, handle)
+	}
+	if operation == engineabi.OpOpen && call.Argument&engineabi.OpenHasMain != 0 {
+		if channels := *c.session.channels.Load(); int(call.Handle) < len(channels) {
+			handle = channels[call.Handle].handle.Load()
+		}
+		if handle == noHandle {
+			return fmt.Errorf("channel %d has no main database", call.Handle)
+		}
 	}
 	isRead := operation == engineabi.OpRead || operation == engineabi.OpReadWAL
 	if call.Handle, call.Payload = uint32(handle), slices.Grow(call.Payload[:0], size)[:size]; !isRead {

@@ -31,7 +31,7 @@ func validateMessage(c Call) error {
 	isValid := c.Operation >= engineabi.OpClose && c.Operation < engineabi.OperationCount && isValidOffset(c.Offset)
 	switch c.Operation {
 	case engineabi.OpOpen:
-		isValid = c.Argument&engineabi.OpenHasMain == 0
+		isValid = true
 	case engineabi.OpCommit:
 		isValid = isValid || c.Offset == engineabi.UnknownSizeLimit || c.Offset == math.MaxInt64
 	case engineabi.OpRunPragma:

@@ -51,10 +51,18 @@ static int call_open(const picket_open_request *request, picket_attachment *resu
     if (payload == NULL) {
         return ABI_IOERR_NOMEM;
     }
-    int code = CALL_ENGINE(request->vfs, OP_OPEN, .argument = request->flags,
-                           .handle = request->handle, .offset = request->page_size,
-                           .payload = payload, .size = size, .channel = result->channel,
-                           .result = &result->handle, .memory = &result->memory);
+    const picket_file *main_file = request->main_file;
+    picket_session *session = result->channel != NULL ? result->channel->session : NULL;
+    int flags = request->flags, handle = request->handle;
+    if (main_file != NULL &&
+        session == (main_file->channel != NULL ? main_file->channel->session : NULL)) {
+        flags |= OPEN_HAS_MAIN;
+        handle = session != NULL ? main_file->channel - session->channels : main_file->handle;
+    }
+    int code = CALL_ENGINE(request->vfs, OP_OPEN, .argument = flags, .handle = handle,
+                           .offset = request->page_size, .payload = payload, .size = size,
+                           .channel = result->channel, .result = &result->handle,
+                           .memory = &result->memory);
     free(payload);
     if (code == ABI_OK && result->channel != NULL &&
         !picket_map_database(result->channel, &result->memory)) {

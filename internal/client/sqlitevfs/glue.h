@@ -197,6 +197,7 @@ typedef struct {
     uint32_t handle;
     abi_int64 page_size;
     const picket_ownership *previous;
+    const picket_file *main_file; // Of the same connection, or NULL.
 } picket_open_request;
 
 typedef struct {

@@ -57,10 +57,8 @@ static void set_role(picket_open_request *request, sqlite3 *connection) {
     if (main_name != NULL) {
         sqlite->file_control(connection, "main", ABI_FCNTL_FILE_POINTER, &main_file);
     }
-    if (picket_is_database(main_file) && !picket_is_inherited(((picket_file *)main_file)->vfs) &&
-        ((picket_file *)main_file)->channel == NULL && request->shared_config_path == NULL) {
-        request->handle = ((picket_file *)main_file)->handle;
-        request->flags |= OPEN_HAS_MAIN;
+    if (picket_is_database(main_file) && !picket_is_inherited(((picket_file *)main_file)->vfs)) {
+        request->main_file = (picket_file *)main_file;
     }
     // Under a VFS that wraps this one, only the name identifies the main file.
     bool is_attached = picket_is_database(main_file) ||
