@@ -37,6 +37,7 @@ typedef struct {
 __thread bool picket_is_runtime_thread;
 
 static _Atomic bool is_started;
+static _Atomic pid_t starter_process_id;
 static thread_routine *initialize_runtime; // Of the runtime's first thread.
 static thread_routine *enter_runtime;      // Of all others.
 static start_record start_records[START_RECORD_COUNT];
@@ -107,7 +108,9 @@ static void wait_for_semaphore(sem_t *semaphore) {
 // expect.
 static bool has_host_ended(void) {
     struct stat tasks; // The link count is 2 plus the number of threads.
-    return stat("/proc/self/task", &tasks) == 0 && (int)tasks.st_nlink - 2 == thread_count + 1 &&
+    return stat("/proc/self/task", &tasks) == 0 &&
+           (int)tasks.st_nlink - 2 == 1 + picket_heartbeat_thread_count +
+                                          (starter_process_id == getpid() ? thread_count : 0) &&
            readlink("/proc/self/exe", &(char){0}, 1) < 0 && errno == ENOENT;
 }
 
@@ -121,6 +124,7 @@ static void *exit_process(void *argument) {
 // POSIX makes the end of the last thread an exit(0), which the runtime's threads would prevent.
 // That call gets a thread of its own, because the exit handlers may need the starter.
 static void *run_starter(void *argument) {
+    starter_process_id = getpid();
     for (bool is_exiting = false;;) {
         struct timespec deadline;
         clock_gettime(CLOCK_MONOTONIC, &deadline);
@@ -227,6 +231,7 @@ const char *picket_start_runtime(void) {
 __attribute__((constructor)) static void defer_start(void) {
     picket_ensure_runtime = picket_start_runtime;
     picket_create_thread = __real_pthread_create;
+    picket_has_host_ended = has_host_ended;
 }
 
 // A destructor runs after the host's atexit handlers, which may still use a database. A

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 )
 
 // Host stands for one app server. Its processes share an agent, which the first open with share=host starts.
@@ -89,4 +91,15 @@ func (h *Host) WaitForAgentExit() {
 func (h *Host) ReadAgentLog() string {
 	log, _ := os.ReadFile(filepath.Join(h.AgentDirectory, "agent.log"))
 	return string(log)
+}
+
+// CreateSharedConfig returns the path of a copy of the client configuration with "share": "host".
+func (c *Cluster) CreateSharedConfig() string {
+	c.t.Helper()
+	clientConfig, err := config.LoadClient(c.ClientConfigPath)
+	require.NoError(c.t, err)
+	clientConfig.Share = config.ShareHost
+	path := filepath.Join(c.Directory, "shared.json")
+	require.NoError(c.t, config.Save(path, clientConfig))
+	return path
 }

@@ -40,11 +40,7 @@ func TestSimultaneousWorkersStartOneAgent(t *testing.T) {
 func TestOwnershipThroughTheAgent(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t)
-	clientConfig, err := config.LoadClient(cluster.ClientConfigPath)
-	require.NoError(t, err)
-	clientConfig.Share = config.ShareHost
-	configPath := filepath.Join(cluster.Directory, "shared.json")
-	require.NoError(t, config.Save(configPath, clientConfig))
+	configPath := cluster.CreateSharedConfig()
 	first, second := cluster.NewHost(), cluster.NewHost()
 	web := first.StartClient(harness.Driver, "orders?takeover=1&owner_address=first:80&lock_timeout=0&config="+configPath)
 	job := first.StartClient(harness.Extension, "orders?share=host")

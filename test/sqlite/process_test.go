@@ -55,6 +55,12 @@ func TestCHostEndsWithItsLastThread(t *testing.T) {
 	programPath := compileC(t, getSourcePath("test/sqlite/testdata/thread_exit.c"))
 	runCommand(t, cluster.NewCommand(harness.RequireTool(t, "timeout"), "--signal=KILL", "60", programPath, harness.BuildExtension(t)))
 	expectStored(cluster, "thread_exit?lock_timeout=0s", countItems, "1")
+
+	cluster.MustRunPicket("db", "delete", "thread_exit")
+	command := cluster.NewHost().NewCommand(harness.RequireTool(t, "timeout"), "--signal=KILL", "60", programPath, harness.BuildExtension(t))
+	command.Env = append(command.Env, "PICKET_CONFIG="+cluster.CreateSharedConfig())
+	runCommand(t, command)
+	expectStored(cluster, "thread_exit?lock_timeout=0s", countItems, "1")
 }
 
 func TestCloseReleasesTheLeaseDespiteAnOpenStatement(t *testing.T) {

@@ -18,6 +18,8 @@
 enum { EXIT_TIMEOUT_MILLISECONDS = 10000 };
 
 __typeof__(pthread_create) *picket_create_thread = pthread_create;
+_Atomic int picket_heartbeat_thread_count;
+bool (*picket_has_host_ended)(void);
 
 static picket_session *sessions;
 // The first is held while a thread waits for the agent. The second guards all sessions.
@@ -49,6 +51,7 @@ static void disconnect_session(picket_session *session) {
 // A child must not write to its parent's memory, nor hide the parent's end by keeping the socket.
 static void disconnect_child(void) {
     connect_mutex = mutex = (pthread_mutex_t)PTHREAD_MUTEX_INITIALIZER;
+    picket_heartbeat_thread_count = 0;
     for (; sessions != NULL; sessions = sessions->next) {
         disconnect_session(sessions);
     }
@@ -100,12 +103,13 @@ static void end_waits_locked(picket_session *session) {
     }
 }
 
-// The thread ends with the last connection, so that it keeps no process from exiting. It counts
+// The thread ends with the host's last connection or thread, so that the host can exit. It counts
 // intervals instead of time, so that a pause of this process is not taken for the agent's.
 static void *send_heartbeats(void *argument) {
     picket_session *session = argument;
     picket_session_state *state = &session->memory->state;
     uint32_t agent_count = 0, silent_milliseconds = 0;
+    picket_heartbeat_thread_count++;
     for (bool is_needed = true; is_needed;) {
         __atomic_fetch_add(&state->worker_heartbeat_count, 1, __ATOMIC_RELAXED);
         if (LOAD(state->agent_heartbeat_count) != agent_count) {
@@ -119,10 +123,13 @@ static void *send_heartbeats(void *argument) {
         if (is_closed) {
             end_waits_locked(session);
         }
-        is_needed = session->has_thread = !is_closed && session->user_count > 0;
+        is_needed = session->has_thread =
+            !is_closed && session->user_count > 0 &&
+            (picket_has_host_ended == NULL || !picket_has_host_ended());
         collect_session_locked(session);
         pthread_mutex_unlock(&mutex);
     }
+    picket_heartbeat_thread_count--;
     return NULL;
 }
 

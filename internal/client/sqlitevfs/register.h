@@ -23,6 +23,10 @@ extern picket_restart_routine *_Atomic picket_restart_runtime __attribute__((vis
 // Creates a thread that is not the Go runtime's.
 extern __typeof__(pthread_create) *picket_create_thread __attribute__((visibility("hidden")));
 
+// The number of such threads, and NULL or a check whether only they and the runtime's remain.
+extern _Atomic int picket_heartbeat_thread_count __attribute__((visibility("hidden")));
+extern bool (*picket_has_host_ended)(void) __attribute__((visibility("hidden")));
+
 // The absolute path of the extension, or NULL.
 extern const char *picket_library_path __attribute__((visibility("hidden")));
 
