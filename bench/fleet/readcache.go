@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	readCacheGauge     = "shard_read_cache_bytes"
 	// readCacheUnit is too small for a cache to hold a page.
 	readCacheUnit = 4096
+	// maxReadCacheFetchCount answers with another size fail the run, whose figures would be too good.
+	maxReadCacheFetchCount = 40
 )
 
 // readCacheLimiter adapts read_cache_mib of one node to the size of its files.
@@ -25,6 +28,8 @@ type readCacheLimiter struct {
 	requestedSize, reportedSize float64
 	// nextFetchTime limits the requests for metrics, which cost the node CPU time.
 	nextFetchTime time.Time
+	// fetchCount counts the node's answers since the last change of requestedSize.
+	fetchCount int
 	// lacksCache is set for a release without a read cache.
 	lacksCache bool
 }
@@ -38,11 +43,14 @@ func (l *readCacheLimiter) applyLimit(ctx context.Context, maxSize float64) (flo
 		}
 		size, hasCache := counters[readCacheGauge]
 		l.reportedSize, l.lacksCache = size, !hasCache
+		if l.fetchCount++; l.fetchCount > maxReadCacheFetchCount && size != l.requestedSize {
+			return 0, fmt.Errorf("%s is %.0f, expected %.0f from read_cache_mib", readCacheGauge, size, l.requestedSize)
+		}
 	}
 	var err error
 	size := max(math.Floor(readCacheShare*maxSize/readCacheUnit), 1) * readCacheUnit
 	if isApplied := l.requestedSize == 0 || l.reportedSize == l.requestedSize; isApplied && !l.lacksCache && math.Abs(size-l.requestedSize) > readCacheTolerance*size {
-		l.nextFetchTime = time.Now().Add(servertiming.MonitorListInterval)
+		l.fetchCount, l.nextFetchTime = 0, time.Now().Add(servertiming.MonitorListInterval)
 		l.requestedSize, err = size, setConfigField(l.configPath, "read_cache_mib", size/(1<<20))
 	}
 	return max(l.reportedSize, l.requestedSize), err

@@ -83,10 +83,11 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var shards atomic.Pointer[shardstore.Store]
+	var started atomic.Pointer[Node]
 	options.MonitorChanges = watchMonitors(ctx, configPath, options.Monitors, logger, func(current *config.Node) {
-		if store := shards.Load(); store != nil {
-			store.SetReadCacheSize(int64(current.ReadCacheMiB * (1 << 20)))
+		// The shard store exists from the first map on.
+		if n := started.Load(); n != nil && n.clusterMap.Load() != nil {
+			n.shards.SetReadCacheSize(int64(current.ReadCacheMiB * (1 << 20)))
 		}
 	})
 	memory, unmapMemory, err := mapWatermarkMemory(sharedMemoryDirectory, configuration.DataDirectory, identity{diskFormatVersion, clusterID, options.ID})
@@ -101,7 +102,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		return err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
-	shards.Store(n.shards)
+	started.Store(n)
 	// Listening only now makes clients fail over at once while the log is replayed.
 	listener, err := net.Listen("tcp", configuration.ListenAddress)
 	if err != nil {
