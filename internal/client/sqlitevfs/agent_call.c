@@ -88,7 +88,10 @@ void picket_finish_agent_request(picket_channel *channel, picket_request *reques
     request->message.result = shared->message.result;
     request->log_size = MIN((uint32_t)shared->log_size, TEXT_CAPACITY);
     memcpy(request->log, channel->memory->log, request->log_size);
-    if (is_read(operation) || operation == OP_RUN_PRAGMA) {
+    // After a failed read, SQLite can still use the previous content of its page.
+    bool has_output = request->code == ABI_OK ||
+                      request->code == (is_read(operation) ? ABI_IOERR_SHORT_READ : ABI_ERROR);
+    if (has_output && (is_read(operation) || operation == OP_RUN_PRAGMA)) {
         memcpy((void *)request->payload, channel->memory->payload, request->message.payload_size);
     }
 }
