@@ -61,7 +61,7 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *deployment.Settings, group
 	flags.Uint32Var(&initialMap.GroupCount, "groups", 0, "number of placement groups; choose 32 per node of the largest planned size (default "+groupCountDefault+")")
 	flags.DurationVar((*time.Duration)(&timeouts.DownTimeout), "down-timeout", servertiming.DefaultDownTimeout, "silence after which a node is down")
 	flags.DurationVar((*time.Duration)(&timeouts.PromoteTimeout), "promote-timeout", servertiming.DefaultPromoteTimeout,
-		"silence after which standbys copy a node's stripes")
+		"silence after which standbys copy those of a node's stripes that lack a second replica")
 	flags.DurationVar((*time.Duration)(&timeouts.LostTimeout), "lost-timeout", servertiming.DefaultLostTimeout,
 		"silence after which other nodes replace a node in its groups")
 }

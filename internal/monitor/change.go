@@ -70,6 +70,9 @@ func (c *change) HasFreeSpace(node placement.NodeID) bool {
 	return hasReport && !report.IsDiskFull()
 }
 
+// GetMeanGroupSize implements placement.Observer.
+func (c *change) GetMeanGroupSize() uint64 { return c.reports.ComputeMeanGroupSize(c.base) }
+
 // buildMap sets the outcome of each command, and returns base if nothing changes.
 func (c *change) buildMap() *placement.Map {
 	if restored := c.executeRestore(); restored != nil || len(c.conflictingNodes) > 0 {

@@ -23,9 +23,9 @@ import (
 type Timeouts struct {
 	// Down marks the node down.
 	Down time.Duration
-	// Promote gives the node's replica roles to standbys.
+	// Promote gives the node's replica roles to standbys, in the groups that lack a second replica.
 	Promote time.Duration
-	// Lost gives the node's memberships to other nodes.
+	// Lost gives the node's other replica roles and its memberships to other nodes.
 	Lost time.Duration
 }
 

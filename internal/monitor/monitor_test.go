@@ -154,7 +154,7 @@ func TestRestartRaisesTheGenerationOfTheNodesGroups(t *testing.T) {
 	})
 }
 
-func TestSilentNodeIsDownThenDemotedThenLost(t *testing.T) {
+func TestSilentNodeIsDownThenLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startMonitor(t, 6, 6)
 		f.runFor(time.Second)
@@ -166,8 +166,8 @@ func TestSilentNodeIsDownThenDemotedThenLost(t *testing.T) {
 		}{
 			{2 * time.Second, fmt.Sprint(true, placement.NodeActive, replicaCount, memberCount)},
 			{10 * time.Second, fmt.Sprint(false, placement.NodeActive, replicaCount, memberCount)},
-			{5 * time.Second, fmt.Sprint(false, placement.NodeActive, 0, memberCount)},
-			{servertiming.DefaultLostTimeout, fmt.Sprint(false, placement.NodeLost, 0, 0)},
+			{servertiming.DefaultLostTimeout - 14*time.Second, fmt.Sprint(false, placement.NodeActive, replicaCount, memberCount)},
+			{5 * time.Second, fmt.Sprint(false, placement.NodeLost, 0, 0)},
 		} {
 			f.runFor(step.duration)
 			node := f.getMap().GetNode(2)

@@ -152,7 +152,7 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 	case *wire.MeasureSnapshots:
 		return &wire.SnapshotSpace{Size: n.shards.MeasureSnapshots(shardstore.Key{Name: request.Name, Shard: request.Shard})}, nil
 	case *wire.ReadChanges:
-		return n.shards.ReadChanges(request)
+		return n.repairer.ReadChanges(n.ctx, request)
 	case *wire.GetInventory:
 		return n.getInventory(request)
 	case *wire.SurveyDisk:

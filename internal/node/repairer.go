@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -15,7 +16,12 @@ func (n *Node) createRepairer(layout placement.Layout) *repair.Repairer {
 	options := n.options.RepairOptions
 	options.NodeID, options.Layout, options.Store, options.Hints = n.options.ID, layout, n.shards, n.hints
 	options.Network, options.GetMap, options.Seed, options.Logger = n.options.Network, n.getRegisteredMap, n.bootID, n.options.Logger
-	options.GetFlushLatency, options.BeginCopy = n.locks.GetFlushLatency, n.beginShardCopy
+	options.BeginCopy = n.beginShardCopy
+	options.GetLatencies = func() repair.Latencies {
+		return repair.Latencies{
+			Appends: n.requestLatencies[wire.OperationAppend].GetDistribution(), Reads: n.requestLatencies[wire.OperationReadBlocks].GetDistribution(),
+		}
+	}
 	options.IsServingCommits = func() bool { return n.locks.GetFlushLatency() > 0 }
 	options.ScrubPosition, _ = readFile(n.options.FileSystem, scrubPositionPath, maxScrubPositionSize) // Without it a new pass starts.
 	options.SaveScrubPosition = func(content []byte) error { return replaceFile(n.options.FileSystem, scrubPositionPath, content) }

@@ -96,7 +96,7 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 	var reports []wire.GroupReport
 	for _, index := range n.listMemberships(clusterMap) {
 		row := clusterMap.Groups[index]
-		report := wire.GroupReport{Group: row.Index, UnreachablePeers: n.repairer.ListUnreachablePeers(row)}
+		report := wire.GroupReport{Group: row.Index, UnreachablePeers: n.repairer.ListUnreachablePeers(row), NeedsRebuild: n.repairer.NeedsRebuild(index)}
 		report.ShardGeneration, report.StaleShardCount = n.repairer.GetProgress(clusterMap, row.Index)
 		g := &n.groups[index]
 		g.mutex.Lock()

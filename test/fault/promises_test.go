@@ -46,7 +46,7 @@ func getTimeScale() time.Duration { return cmp.Or(*timeScale, *lease) }
 func startFaultCluster(t *testing.T, nodeCount int) (*harness.Cluster, *network) {
 	t.Helper()
 	cluster := harness.StartCluster(t, listClusterFlags(nodeCount,
-		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s")...)
+		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s", "--lost-timeout", "4s")...)
 	if *outputDirectory != "" {
 		t.Cleanup(func() { saveOutput(t, cluster) })
 	}

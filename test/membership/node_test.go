@@ -44,7 +44,7 @@ func TestLostRackIsReplaced(t *testing.T) {
 
 func TestStandbysRestoreThreeCopiesWithoutASpareNode(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, "--down-timeout", "2s", "--promote-timeout", "3s")
+	cluster := startCluster(t, "--down-timeout", "2s", "--lost-timeout", "3s")
 	workload := startWorkload(t, cluster)
 	cluster.GetNode(2).Kill()
 	waitForStatus(t, cluster, func(current *status.Cluster) bool {

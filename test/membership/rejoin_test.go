@@ -14,9 +14,8 @@ func TestNodeKeepsItsShardsAfterThePromoteTimeout(t *testing.T) {
 	workload, node := fillDatabases(t, cluster), cluster.GetNode(2)
 	waitForThreeCopies(t, cluster)
 	node.Kill()
-	waitForStatus(t, cluster, func(current *status.Cluster) bool {
-		return current.Nodes[2].ReplicaCount+current.Nodes[2].LeavingCount == 0
-	})
+	cluster.GetNode(3).Kill()
+	waitForStatus(t, cluster, func(current *status.Cluster) bool { return current.Nodes[2].LeavingCount > 0 })
 	cluster.Start()
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && current.Nodes[2].ReplicaCount > 0 })
 	require.Zero(t, node.FetchCounter("repair_pulled_bytes"))

@@ -50,8 +50,9 @@ type settings struct {
 	NetworkDelay        time.Duration
 	AntiEntropyInterval time.Duration
 	RepairInterval      time.Duration
-	// RepairRate is that of repair.Options.
-	RepairRate int
+	// RepairRate and MinRebuildSize are those of repair.Options.
+	RepairRate     int
+	MinRebuildSize uint64
 	// DiskAuditPeriod is the number of commits for each one whose copies are read from the disks.
 	DiskAuditPeriod uint64
 	// HasClockFaults waives the checks that depend on accurate lease clocks.

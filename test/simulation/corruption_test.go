@@ -151,7 +151,7 @@ func (s *scenario) corruptOnlyCopyOfBatch() (owner *session, checkpointed []byte
 
 func (s *scenario) corruptNextBatch(owner *session) (checkpointed []byte) {
 	s.requireSuccess("fill the cache, so that the commit is a delta", owner.verifyContent())
-	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 	unblockBatches := s.blockMessages(selectTypes("BC", &wire.WriteShard{}))
 	checkpointed = bytes.Clone(owner.content)
 	owner.requireCommit(1, "delta")
@@ -217,7 +217,7 @@ func TestRuleCorruptReplicaKeepsBulkLoadVersion(t *testing.T) {
 func (s *scenario) corruptLastCopy(writeShards func(owner *session)) (version uint64) {
 	s.blockMessages(selectTypes("", &wire.ReadHint{}))
 	owner := s.openOn(memberLetters)
-	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+	unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 	s.blockMessages(selectTypes("C", &wire.WriteShard{}))
 	writeShards(owner)
 	time.Sleep(checkpointDelay)

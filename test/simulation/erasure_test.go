@@ -38,14 +38,15 @@ func TestRegressionCopiedSnapshotSharesNoDeletedBytes(t *testing.T) {
 		s.requireSuccess("close", owner.closeSession())
 		s.requireHealth()
 		s.getMember('A').killProcess()
-		s.waitForLeavingNode(s.getMember('A').id)
+		s.demoteA()
 		s.waitForLeavingNode(0)
 		s.deleteOn(memberLetters)
 		s.recreateOn(memberLetters, sharedBlockCount)
 		snapshot := s.requireSnapshot("nightly")
 		// The catch-up of the source is slower than the start of the snapshot's copy.
 		release := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-			if request, isRead := message.Request.(*wire.ReadChanges); isRead && request.Name == s.model.name {
+			_, isHintRead := message.Request.(*wire.ReadHint)
+			if request, isRead := message.Request.(*wire.ReadChanges); isHintRead || isRead && request.Name == s.model.name {
 				return simnet.Hold
 			}
 			return simnet.Deliver

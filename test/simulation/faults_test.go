@@ -64,7 +64,7 @@ func listMessageTypes() []wire.Message {
 		&wire.Append{}, &wire.Append{}, &wire.Append{}, &wire.Acquire{}, &wire.Probe{}, &wire.Release{}, &wire.Renew{},
 		&wire.Seal{}, &wire.TrimLog{},
 		&wire.SetCheckpoint{}, &wire.ReadLog{}, &wire.WriteChunk{}, &wire.ReadChunk{}, &wire.ListLocks{}, &wire.FenceShard{},
-		&wire.WriteShard{}, &wire.WriteShard{}, &wire.ReadBlocks{}, &wire.ListShards{}, &wire.ReadChanges{}, &wire.WriteHint{}, &wire.Heartbeat{}, &wire.GetMap{},
+		&wire.WriteShard{}, &wire.WriteShard{}, &wire.ReadBlocks{}, &wire.ListShards{}, &wire.ReadChanges{}, &wire.ReadHint{}, &wire.WriteHint{}, &wire.Heartbeat{}, &wire.GetMap{},
 	}
 }
 

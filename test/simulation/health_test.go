@@ -42,7 +42,7 @@ func TestRegressionStoppedNodeWithLastCopyIsNotRemoved(t *testing.T) {
 				changed.NodeCount, changed.Timeouts.Promote, changed.Timeouts.Lost = maxNodeCount, 5*time.Second, lostTimeout
 			}, func(s *scenario) {
 				s.createStripes()
-				unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+				unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 				owner, stopped := s.leaveReplicaBehind(), s.getMember('B')
 				s.restartOnDisk('D', nil)
 				s.requireSuccess("D votes", s.waitUntil(func() error { return checkEqual(s.isVoter('D'), true) }))
@@ -77,7 +77,7 @@ func TestRegressionFormerHolderKeepsLastIntactCopy(t *testing.T) {
 		unblockDrop := s.blockMessages(selector{client: former.name, types: []wire.Message{&wire.ListShards{}}})
 		s.drainMember('C')
 		time.Sleep(checkpointDelay)
-		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		for _, replica := range s.monitors.getMap().Groups[0].ListShardHolders() {
 			s.halveShardFiles(s.getNode(replica))
 			s.getNode(replica).startProcess()

@@ -96,12 +96,13 @@ func commitCheckpoints(owner *session, count int) {
 }
 
 func TestPromiseHintsSurviveLossOfCurrentReplicas(t *testing.T) {
-	// delayA makes A miss the parts from firstPartIndex on, and stops all transfers at firstBlock.
+	// delayA makes A miss the parts from firstPartIndex on, stops all transfers at firstBlock, and blocks the replay of hints.
 	delayA := func(s *scenario, firstPartIndex uint32, firstBlock uint64) (reconnect func()) {
 		return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 			write, isWrite := message.Request.(*wire.WriteShard)
 			read, isRead := message.Request.(*wire.ReadChanges)
-			if isWrite && message.Server == s.getMember('A').name && write.Part.Index >= firstPartIndex ||
+			_, isHintRead := message.Request.(*wire.ReadHint)
+			if isHintRead || isWrite && message.Server == s.getMember('A').name && write.Part.Index >= firstPartIndex ||
 				isRead && (read.FirstBlock >= firstBlock || message.Client != s.getMember('A').name) {
 				return simnet.Drop
 			}
@@ -135,9 +136,11 @@ func TestPromiseHintsSurviveLossOfCurrentReplicas(t *testing.T) {
 			return reconnect
 		},
 		"stopped replica and promoted standby": func(s *scenario, owner *session) func() {
-			unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+			unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 			s.getMember('A').killProcess()
-			commitCheckpoints(owner, 4)
+			commitCheckpoints(owner, 2)
+			s.demoteA()
+			commitCheckpoints(owner, 2)
 			s.requireEqual("leaving node", s.monitors.getMap().Groups[0].Leaving, s.getMember('A').id)
 			return func() {
 				unblock()
@@ -164,7 +167,7 @@ func TestRuleHintsAreBounded(t *testing.T) {
 		const databaseSize = 8 * blockSize
 		s.createStripes()
 		unblockBatches, _ := s.addFilter(simnet.Drop, selectTypes("A", &wire.WriteShard{}))
-		unblockRepair := s.blockMessages(selector{client: s.getMember('A').name, types: []wire.Message{&wire.ReadChanges{}}})
+		unblockRepair := s.blockMessages(selector{client: s.getMember('A').name, types: []wire.Message{&wire.ReadChanges{}, &wire.ReadHint{}}})
 		owner := s.openOn(memberLetters)
 		for value := range byte(40) {
 			start := time.Now()

@@ -35,7 +35,7 @@ func TestRegressionCheckpointNeedsTwoHosts(t *testing.T) {
 
 		owner := s.openOn(memberLetters)
 		unblockWrites := s.blockMessages(selectTypes("BC", &wire.WriteShard{}))
-		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		owner.requireCommit(1, "not only on A and D")
 		time.Sleep(checkpointDelay)
 		owner.client.killProcess()

@@ -20,7 +20,7 @@ func TestOpensAfterALossNeedNoStoppedNode(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.createOtherDatabase()
 				s.createStripes()
-				s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+				s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 				s.loseLastCommits()
 				s.applyToMembers(stoppedMembers, (*nodeHost).killProcess)
 				s.requireOpenResult(s.model.name, commitlog.ErrLostCommits)
@@ -36,7 +36,7 @@ func TestOpensAfterALossNeedNoStoppedNode(t *testing.T) {
 func TestRuleDamageOutlastsItsEvidence(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		s.loseLastCommits()
 		s.cutPower(s.nodes[:s.NodeCount])()
 		for _, letter := range memberLetters {

@@ -69,7 +69,7 @@ func TestStartOnAnotherDirectoryAfterALossKeepsTheOnlyCopy(t *testing.T) {
 		holder := s.getMember('A')
 		rootDisk := s.startWithoutVolume(holder)
 		_, restoreDisks := s.stopOnlyHolder("BCD")
-		unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		s.acceptRestoredDisks("ABCD", restoreDisks)
 		holder.cutPower()
 		volumeDisk, _ := holder.snapshotDisk()

@@ -70,7 +70,7 @@ func TestReplacedDiskWithoutManifestsBringsNoLostCommitsBack(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				holder := s.getMember('A')
 				s.createStripes()
-				unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+				unblock := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 				if s.rollBackLastCommits(); isSurveyed {
 					s.acceptOldDisks("CDE")
 				}

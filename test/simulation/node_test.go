@@ -85,7 +85,7 @@ func (h *nodeHost) startProcess() {
 		AntiEntropyInterval: h.cluster.AntiEntropyInterval, ErasureInterval: h.cluster.AntiEntropyInterval / 6,
 		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: 15 * time.Second},
 	}
-	options.WatermarkMemory, options.RepairOptions.RepairRate = h.memory, h.cluster.RepairRate
+	options.WatermarkMemory, options.RepairOptions.RepairRate, options.RepairOptions.MinRebuildSize = h.memory, h.cluster.RepairRate, h.cluster.MinRebuildSize
 	options.ShardOptions.Seed, options.RepairOptions.InspectedBlockCount = options.Seed, 1
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}

@@ -29,7 +29,7 @@ func TestRegressionLateAcknowledgementUnderOldMap(t *testing.T) {
 			time.AfterFunc(time.Second, unblockOwnerMap)
 			time.AfterFunc(time.Second, unblockReplicaMap)
 		})
-		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}, &wire.ReadHint{}))
 		_, batchCount := s.addFilter(simnet.Deliver, selector{members: "A", types: []wire.Message{&wire.WriteShard{}}, isReply: true})
 		s.requireSuccess("wait for the acknowledgement of A", s.waitUntil(func() error { return checkEqual(batchCount.Load() > 0, true) }))
 		s.restartOnDisk('A', nil)
@@ -38,7 +38,7 @@ func TestRegressionLateAcknowledgementUnderOldMap(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		s.requireHealth()
 
-		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		resumeBatch()
 		time.Sleep(checkpointDelay)
 		owner.client.killProcess()
@@ -54,7 +54,7 @@ func TestRegressionLateAcknowledgementUnderOldMap(t *testing.T) {
 func TestRegressionUncomparedReplicaIsNoCopy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		unblockRepair := s.blockMessages(selectTypes("AC", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("AC", &wire.ReadChanges{}, &wire.ReadHint{}))
 		s.blockMessages(selectTypes("B", &wire.WriteShard{}))
 		unblockLists := s.blockMessages(selectTypes("AC", &wire.ListShards{}))
 		owner := s.openOn(memberLetters)

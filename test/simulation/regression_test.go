@@ -109,14 +109,14 @@ func TestRegressionLeavingReplicaIsNoSecondCopy(t *testing.T) {
 		s.createStripes()
 		owner := s.openOn(memberLetters)
 		s.sendDrain(s.getMember('C').id, false)
-		unblockProgress := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockProgress := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		time.Sleep(2 * time.Second)
 		s.requireEqual("leaving replica", s.monitors.getMap().Groups[0].Leaving, s.getMember('C').id)
 		s.monitors.killProcesses()
 		unblockProgress()
 		time.Sleep(checkpointDelay)
 
-		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		unblockBatches := s.blockMessages(selectTypes("BDE", &wire.WriteShard{}))
 		owner.requireCommit(1, "on A and C")
 		_ = owner.closeSession() // It fails unless the batch has a majority.
@@ -139,14 +139,14 @@ func TestRegressionBatchMajorityHasOneGeneration(t *testing.T) {
 		unblockB := s.blockMessages(selectTypes("B", &wire.WriteShard{}))
 		unblockC := s.blockMessages(selectTypes("C", &wire.WriteShard{}))
 		owner.requireCommit(1, "first on A only")
-		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}, &wire.ReadHint{}))
 		waitForClose := startOperation(owner.closeSession)
 		time.Sleep(100 * time.Millisecond)
 		s.restartOnDisk('A', nil)
 		s.requireHealth()
 		unblockRepair()
 
-		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		unblockC()
 		s.requireSuccess("close", waitForClose())
 		s.restartOnDisk('C', nil)
@@ -164,7 +164,7 @@ func TestRegressionBatchFlushSpansRepair(t *testing.T) {
 		owner := s.openOn("ABC")
 		unblockB := s.blockMessages(selectTypes("B", &wire.WriteShard{}))
 		owner.requireCommit(1, "first on A only")
-		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("A", &wire.ReadChanges{}, &wire.ReadHint{}))
 		flushStarted, flushReleased := make(chan struct{}, 1), make(chan struct{})
 		s.getMember('C').changeDisk(func(fileSystem *memdisk.FileSystem) {
 			fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
@@ -181,7 +181,7 @@ func TestRegressionBatchFlushSpansRepair(t *testing.T) {
 		unblockRepair()
 		s.requireHealth()
 
-		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair = s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		close(flushReleased)
 		time.Sleep(time.Second)
 		owner.client.killProcess()

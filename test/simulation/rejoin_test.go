@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -26,9 +27,19 @@ func runWithPromotedStandby(t *testing.T, run func(s *scenario, owner *session))
 		owner := s.openOn(memberLetters)
 		s.getMember('A').cutPower()
 		owner.requireCommit(1, "missed by A")
-		s.waitForLeavingNode(s.getMember('A').id)
+		s.demoteA()
 		run(s, owner)
 	})
+}
+
+// demoteA gives a standby the role of A, which is stopped. That takes a second replica that counts as down.
+func (s *scenario) demoteA() {
+	second := s.getMember('B')
+	time.Sleep(s.Timeouts.Promote)
+	unblock := s.blockMessages(selector{client: second.name, types: []wire.Message{&wire.Heartbeat{}}})
+	s.waitForLeavingNode(s.getMember('A').id)
+	unblock()
+	s.requireSuccess("mark B up", s.waitUntil(func() error { return checkEqual(s.monitors.getMap().GetNode(second.id).IsUp, true) }))
 }
 
 func (s *scenario) waitForLeavingNode(expected placement.NodeID) {

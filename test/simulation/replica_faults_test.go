@@ -35,8 +35,9 @@ func (in *injector) delayReplica() func() {
 	in.logger.Info("delaying the shards of "+host.name, "action", action)
 	return in.network.AddFilter(func(message *simnet.Message) simnet.Action {
 		_, isBatch := message.Request.(*wire.WriteShard)
-		_, isRepair := message.Request.(*wire.ReadChanges)
-		if isBatch && message.Server == host.name || isRepair && message.Client == host.name {
+		_, isTransfer := message.Request.(*wire.ReadChanges)
+		_, isHintRead := message.Request.(*wire.ReadHint)
+		if isBatch && message.Server == host.name || (isTransfer || isHintRead) && message.Client == host.name {
 			return action
 		}
 		return simnet.Deliver

@@ -83,7 +83,11 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 	} else if seed >= zoneSeedOffset {
 		createSettings = addZones(createSettings)
 	}
+	if seed%13 >= 6 {
+		createSettings = distributeRebuilds(createSettings)
+	}
 	runCluster(t, seed, createSettings, func(c *cluster, random generator) {
+		c.network.AddFilter(c.countDistributedRebuilds)
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
 		c.HasReaders, c.clientOptions.Zone = seed%7 >= 5, clientZone

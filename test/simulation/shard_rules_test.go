@@ -9,7 +9,9 @@ import (
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
-func (s *scenario) blockRepair() { s.blockMessages(selectTypes("", &wire.ReadChanges{})) }
+func (s *scenario) blockRepair() {
+	s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
+}
 
 // Only A receives the batch in which X has become Y. The next batch, from the same base, must restore X.
 func TestRuleBatchIsUnionOfRanges(t *testing.T) {
@@ -106,7 +108,7 @@ func TestRuleStaleReplicaRefusesBatches(t *testing.T) {
 func TestRuleCopyIsNotOlderThanDestination(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		s.blockMessages(selectTypes("BC", &wire.ReadChanges{}))
+		s.blockMessages(selectTypes("BCDE", &wire.ReadChanges{}, &wire.ReadHint{}))
 		owner := s.leaveReplicaBehind()
 		_, copyCount := s.addFilter(simnet.Deliver, selectTypes("A", &wire.ReadChanges{}))
 		report := &wire.ReportCorruption{Route: wire.Route{Name: s.model.name}, Block: 1}

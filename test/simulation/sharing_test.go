@@ -41,7 +41,7 @@ func (s *scenario) restartAAndCheckSharing(maxPulledSize uint64) error {
 // replaceWhileAIsStopped deletes replaced and creates it again, after a standby has taken the role of A.
 func (s *scenario) replaceWhileAIsStopped(replaced *derived) {
 	s.getMember('A').cutPower()
-	s.waitForLeavingNode(s.getMember('A').id)
+	s.demoteA()
 	s.waitForLeavingNode(0)
 	owner := s.openOn(memberLetters)
 	owner.requireCommit(1, "missed by A")

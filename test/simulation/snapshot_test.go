@@ -141,7 +141,7 @@ func TestPromiseSnapshotSurvivesLossOfCurrentReplicas(t *testing.T) {
 func TestSnapshotWithTwoCopiesIsNotHealthy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
-		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+		unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 		s.blockMessages(selectTypes("A", &wire.WriteShard{}))
 		s.requireSnapshot("label")
 		s.requireLastingHealth(status.Degraded)

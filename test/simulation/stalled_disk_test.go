@@ -86,7 +86,7 @@ func (s *scenario) slowDownDisks(members string, period time.Duration) (restore 
 }
 
 func TestRegressionStandbyReplacesReplicaWithVerySlowDisk(t *testing.T) {
-	runScenarioWith(t, useDefaultPromotion, func(s *scenario) {
+	runScenarioWith(t, func(changed *settings) { changed.Timeouts.Lost = 15 * time.Second }, func(s *scenario) {
 		s.createStripes()
 		owner, slow := s.openOn(memberLetters), s.getMember('A')
 		isReplica := func() bool {
@@ -99,10 +99,10 @@ func TestRegressionStandbyReplacesReplicaWithVerySlowDisk(t *testing.T) {
 				s.requireEqual("A is a replica", isReplica(), false)
 			}
 		}
-		s.requireEqual("state of A", s.requireStatus().Nodes[slow.id-1].State, status.NodeDown)
+		s.requireEqual("state of A", s.requireStatus().Nodes[slow.id-1].State, status.NodeLost)
 		restore()
 		s.requireHealth()
-		s.requireEqual("A is a replica with a fast disk", isReplica(), true)
+		s.requireEqual("A votes with a fast disk", s.isVoter('A'), true)
 		s.requireSuccess("close", owner.closeSession())
 		s.verifyOn("ABD", owner)
 	})

@@ -19,7 +19,7 @@ func TestRegressionHintReplacesLostBlocks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenarioWith(t, foldImmediately, func(s *scenario) {
 				s.createStripes()
-				unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}))
+				unblockRepair := s.blockMessages(selectTypes("", &wire.ReadChanges{}, &wire.ReadHint{}))
 				unblockBatches := s.blockMessages(selectTypes("A", &wire.WriteShard{}))
 				owner := s.openOn(memberLetters)
 				s.requireSuccess("fill the cache, so that the commit is a delta", owner.verifyContent())

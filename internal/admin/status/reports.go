@@ -2,6 +2,9 @@
 package status
 
 import (
+	"math"
+	"slices"
+
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -40,6 +43,24 @@ func (r Reports) AddReport(report *wire.NodeReport) {
 	r[report.Node] = indexed
 }
 
+// ComputeMeanGroupSize returns the result of placement.Observer.GetMeanGroupSize.
+func (r Reports) ComputeMeanGroupSize(m *placement.Map) uint64 {
+	var totalSize uint64
+	for index := range m.Nodes {
+		node, counterIndex := &m.Nodes[index], -1
+		report, hasReport := r[node.ID]
+		if hasReport {
+			counterIndex = slices.IndexFunc(report.Counters, func(counter wire.Counter) bool { return counter.Name == wire.StoredSizeCounter })
+		}
+		if counterIndex >= 0 {
+			totalSize += report.Counters[counterIndex].Value
+		} else if node.IsUp {
+			return math.MaxUint64
+		}
+	}
+	return totalSize / uint64(placement.ReplicaCount*len(m.Groups))
+}
+
 // GetProgress interprets the report of member. A report omits the groups in
 // which the node has nothing left to do, so an omission counts only if the
 // reporting process is the registered one and knows that it is a member.
@@ -58,6 +79,7 @@ func (r Reports) GetProgress(m *placement.Map, group *placement.Group, member pl
 		CatchUpGeneration: groupReport.CatchUpGeneration,
 		ShardGeneration:   groupReport.ShardGeneration,
 		StaleShardCount:   groupReport.StaleShardCount,
+		NeedsRebuild:      groupReport.NeedsRebuild,
 		AwaitedNodes:      groupReport.AwaitedNodes,
 	}
 }

@@ -89,7 +89,7 @@ func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
 }
 
 // listHintCandidates returns the responsive members first. Among those it prefers a replica
-// that is behind or replays its log, which needs no other node in order to apply its hints, to the standbys.
+// that is behind or replays its log, which needs no other node in order to apply its hints, to the standbys, and those to a leaving replica.
 // If all copies are on one host, that host's members come last.
 func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 	for _, failure := range a.collector.Failures {
@@ -113,7 +113,7 @@ func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 			return 3
 		case len(copies) > 1 && a.view.GetHosts().CountHosts(append(slices.Clip(copies), node)) == 1:
 			return 2
-		case a.view.GetPeer(node).MissesBatches.Load():
+		case a.view.GetPeer(node).MissesBatches.Load() || node == a.group.Leaving:
 			return 1
 		}
 		return 0

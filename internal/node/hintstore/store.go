@@ -31,7 +31,8 @@ type Store struct {
 	fileSystem disk.FileSystem
 	layout     placement.Layout
 	log        atomic.Pointer[wal.Log]
-	partCount  atomic.Uint64
+	// partCount and deltaSize count what this process has stored.
+	partCount, deltaSize atomic.Uint64
 
 	mutex  sync.Mutex
 	groups batchIndex
@@ -82,6 +83,7 @@ func (s *Store) WriteHint(hint *wire.Hint) error {
 	stored, partIndex := s.groups.findOrAddBatch(s.layout, hint), int(hint.Part.Index)
 	if stored.addPart(s.log.Load(), partIndex, hint.Part.IsLast, location); partIndex < len(stored.parts) {
 		s.partCount.Add(1)
+		s.deltaSize.Add(uint64(len(hint.Part.Deltas)))
 		return nil
 	}
 	return fmt.Errorf("%w: received part %d of hint %x, expected part %d", wire.StatusOutOfSequence, partIndex, stored.streamID, len(stored.parts))
@@ -220,5 +222,5 @@ func (s *Store) GetCounters() []wire.Counter {
 	if log := s.log.Load(); log != nil {
 		liveSize = log.GetStatistics().LiveBytes
 	}
-	return []wire.Counter{{Name: "hint_parts", Value: s.partCount.Load()}, {Name: "hint_log_live_bytes", Value: liveSize}}
+	return []wire.Counter{{Name: "hint_parts", Value: s.partCount.Load()}, {Name: "hint_bytes", Value: s.deltaSize.Load()}, {Name: "hint_log_live_bytes", Value: liveSize}}
 }

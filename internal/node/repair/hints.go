@@ -10,9 +10,11 @@ import (
 
 // A node, replica or not, copies a shard before all others once its hints have maxHintSizeFactor times the shard's size, or are
 // maxHintBatchCount batches. The copy replaces them, which bounds their disk space and their memory.
+// A shard above 1 GiB may have a batch for each shardSizePerHint bytes, so that five minutes of large commits cause no copy.
 const (
 	maxHintSizeFactor = 2
 	maxHintBatchCount = 4096
+	shardSizePerHint  = 256 << 10
 )
 
 // hintSources are the hints for one shard. nodes has the node of each element of ranges.
@@ -88,6 +90,6 @@ func (r *Repairer) markExcessiveHints(group placement.GroupIndex, tasks []task) 
 	usages := r.options.Hints.GetUsage(group)
 	for index, t := range tasks {
 		usage, shardSize := usages[t.key], estimateShardSize(r.options.Layout, t.blockCount)
-		tasks[index].hasExcessiveHints = usage.Size > maxHintSizeFactor*shardSize || usage.BatchCount >= maxHintBatchCount
+		tasks[index].hasExcessiveHints = usage.Size > maxHintSizeFactor*shardSize || usage.BatchCount >= max(maxHintBatchCount, int(shardSize/shardSizePerHint))
 	}
 }

@@ -49,6 +49,8 @@ type groupInventory struct {
 	listings []listing
 	// hasOwnHints says that the node itself stores hints in the group.
 	hasOwnHints bool
+	// ownSize is the size of its shards there.
+	ownSize uint64
 }
 
 func (s *groupInventory) findListing(node placement.NodeID) *listing {

@@ -12,6 +12,8 @@ import (
 type groupProgress struct {
 	shardGeneration uint64
 	staleShardCount uint32
+	// rebuildSize is the result of measureRebuild.
+	rebuildSize uint64
 	// unreachablePeers are the members that are up and did not answer the last round.
 	unreachablePeers []placement.NodeID
 	// convergedVersion is the map version of the last round if that left nothing to do, and otherwise 0.
@@ -98,6 +100,7 @@ func (r *Repairer) advanceProgress(clusterMap *placement.Map, inventory *groupIn
 		channels.Notify(r.roundSignal) // Every peer has answered, so one of them is about to get the map.
 	}
 	progress.unreachablePeers = inventory.listUnreachableMembers(clusterMap, r.options.NodeID)
+	progress.rebuildSize = r.measureRebuild(stale, inventory.ownSize)
 	progress.staleShardCount, progress.convergedVersion = uint32(len(stale)), 0
 	if isComplete && len(stale) == 0 && !progress.isUnverified && progress.shardGeneration == inventory.group.Generation {
 		progress.convergedVersion = clusterMap.Version

@@ -17,9 +17,11 @@ import (
 // maxPassCount bounds the transfers of one task, so that a busy shard cannot keep a worker.
 const maxPassCount = 8
 
+const maxFetchAttemptCount = 4
+
 var errLostBlock = errors.New("the source has lost a block")
 
-// repairShard catches up with the first source that works, and then patches lost blocks.
+// repairShard replays hints, catches up with the first source that works, and then patches lost blocks.
 func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	if err := r.discardUnreadableReplica(ctx, t); err != nil {
 		return err
@@ -27,6 +29,7 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 	if block, isBlocking := r.store.FindBlockingDamage(t.key); isBlocking {
 		_, _ = r.patchRange(ctx, t, block) // patchShard repeats a failed patch, and reports it.
 	}
+	r.replayMissedBatches(ctx, t)
 	var failures error
 	isIncomplete := false
 	for _, source := range t.sources {
@@ -54,7 +57,7 @@ func (r *Repairer) repairShard(ctx context.Context, t *task) error {
 }
 
 // catchUp transfers changes until the replica is ready for its owner's next batch.
-// Each pass copies what changed during the previous one, unless the node has those batches as hints.
+// Each pass copies what changed during the previous one, unless hints have those batches.
 func (r *Repairer) catchUp(ctx context.Context, t *task, source *placement.Node, acceptsLostBlocks bool) error {
 	key, passThrottle := t.key, r.throttle
 	for range maxPassCount {
@@ -63,7 +66,7 @@ func (r *Repairer) catchUp(ctx context.Context, t *task, source *placement.Node,
 			return fmt.Errorf("pull from %s: %w", source.ID.GetName(), err)
 		}
 		if passThrottle = r.laterPassThrottle; err == nil {
-			r.replayRefusedBatches(ctx, key)
+			r.replayMissedBatches(ctx, t)
 		}
 		if state, refusedTarget := r.store.GetState(key); refusedTarget <= state.AppliedLSN {
 			return nil
@@ -90,8 +93,8 @@ func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, t *t
 		return transfer.ApplyPage(page)
 	}
 	for !transfer.IsComplete() {
-		storesParts := r.options.CoreCount < wholePageCoreCount && r.options.IsServingCommits()
-		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), storesParts, storePage); err != nil {
+		share, isLimited := r.feedback.getShare()
+		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), isLimited && share < 1, storePage); err != nil {
 			return err
 		}
 	}
@@ -123,17 +126,18 @@ func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *pla
 	if err != nil {
 		return err
 	}
-	page, fetchTime, err := r.fetchPage(ctx, source, request)
+	page, err := r.fetchPage(ctx, source, request)
 	if err != nil {
-		throttle.finishPage(reserved, 0, 0, 0)
+		throttle.finishPage(reserved, 0, 0)
 		return err
 	}
-	for pageSize := max(len(page.Deltas), 1); ; {
+	for {
 		part, size, rest := cutPart(*page, storesParts)
 		r.pulledBytes.Add(uint64(size))
 		start := time.Now()
 		err := storePage(&part)
-		throttle.finishPage(reserved, size, fetchTime*time.Duration(len(part.Deltas))/time.Duration(pageSize), time.Since(start))
+		// Pages below partSize share their flushes, so their time counts in part.
+		throttle.finishPage(reserved, size, time.Since(start)*time.Duration(min(size, partSize))/partSize)
 		if err != nil || len(rest) == 0 {
 			return err
 		}
@@ -144,18 +148,15 @@ func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *pla
 	}
 }
 
-// fetchPage returns a fetchTime of 0 if neither node serves commits.
-func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, request wire.Message) (page *wire.ChangePage, fetchTime time.Duration, err error) {
-	start := time.Now()
-	reply, err := transport.Call(ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
-	if err != nil {
-		return nil, 0, err
+// fetchPage repeats a request that a busy source has dropped, since a failed transfer starts again at its first block.
+func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges) (page *wire.ChangePage, err error) {
+	for range maxFetchAttemptCount {
+		page, err = transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
+		if !errors.Is(err, wire.StatusOverloaded) {
+			break
+		}
 	}
-	if reply.RecordRate > 0 || r.options.IsServingCommits() {
-		fetchTime = time.Since(start)
-	}
-	page, err = wire.GetBody[*wire.ChangePage](&reply)
-	return page, fetchTime, err
+	return page, err
 }
 
 // cutPart returns page, or if isDivisible the page that the source would have sent with a limit of partSize,

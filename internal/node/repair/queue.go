@@ -12,7 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-const workersPerQueue = 4
+const workersPerQueue = 8
 
 // task is the repair of one shard.
 type task struct {

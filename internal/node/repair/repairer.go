@@ -1,10 +1,9 @@
 // Package repair keeps a node's shard replicas in step with those of its peers.
 //
 // In each round the node lists the shards of the other nodes of its groups. It
-// then pulls the changes of the shards that are behind, patches lost blocks, and
-// drops the shards that it has handed over. It replays hints if no peer has their
-// version intact, and drops its own once three replicas have. A scrubber finds lost blocks that
-// nobody reads. None of this involves a database's owner.
+// then replays the hints of the shards that are behind, pulls the changes that no hint has, patches lost
+// blocks, and drops the shards that it has handed over. It drops its own hints once three replicas have
+// their version. A scrubber finds lost blocks that nobody reads. None of this involves a database's owner.
 package repair
 
 import (
@@ -45,16 +44,18 @@ type Options struct {
 	GetMap func() *placement.Map
 	// BeginCopy precedes each read from source, and endCopy follows the write of its result. The default never fails.
 	BeginCopy func(source placement.NodeID) (endCopy func(), err error)
-	// IsServingCommits reports whether repair must leave most of the node to commits.
+	// IsServingCommits reports whether repair must leave a part of the node to commits.
 	IsServingCommits func() bool
-	// GetFlushLatency returns the recent time of a flush of the commit log. The default returns 0.
-	GetFlushLatency func() time.Duration
-	Seed            uint64
-	Logger          *slog.Logger
+	// GetLatencies returns those since the start of the process. The default has no samples.
+	GetLatencies func() Latencies
+	Seed         uint64
+	Logger       *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested.
 	Interval time.Duration
-	// RepairRate limits the bytes per second of blocks that the node pulls. By default only the throttle's duty cycles do.
+	// RepairRate limits the bytes per second of blocks that the node pulls. By default only the feedback does.
 	RepairRate int
+	// MinRebuildSize is the size of the missing shards from which the node lets other nodes take over their groups.
+	MinRebuildSize uint64
 	// ScrubRate is the bytes per second that the scrubber reads. The default is the result of computeScrubRate.
 	ScrubRate int
 	// ScrubPosition is the last argument of SaveScrubPosition in an earlier process, or nil.
@@ -73,10 +74,12 @@ type Options struct {
 type Repairer struct {
 	options     Options
 	store       shardstore.Interface
+	feedback    *feedback
 	throttle    *throttle
 	roundSignal chan struct{}
 	// laterPassThrottle is for the passes of a catch-up after the first. One must fit between two batches, so they do not queue behind copies.
-	laterPassThrottle *throttle
+	laterPassThrottle                    *throttle
+	sourceThrottle, verificationThrottle *throttle
 	// random is used by the rounds only.
 	random *rand.Rand
 	// Full copies have their own workers, so that they cannot delay short repairs.
@@ -92,12 +95,17 @@ type Repairer struct {
 	transferCount atomic.Uint64
 	patchCount    atomic.Uint64
 	replayCount   atomic.Uint64
+	replayedBytes atomic.Uint64
 	dropCount     atomic.Uint64
 	scrubbedBytes atomic.Uint64
+	// storedSize is nil until the end of the first full round.
+	storedSize atomic.Pointer[uint64]
 
 	mutex sync.Mutex
 	// progress is nil until the end of the first round.
 	progress map[placement.GroupIndex]groupProgress
+	// rebuildSize is the sum of that field in progress.
+	rebuildSize uint64
 	// formerHolders are the nodes outside a group that the next round lists.
 	formerHolders map[placement.GroupIndex][]placement.NodeID
 	// unpatchable holds the damaged shards for which the last patch had an answer from every peer.
@@ -115,22 +123,27 @@ func New(options Options) *Repairer {
 	options.InspectedBlockCount = cmp.Or(options.InspectedBlockCount, defaultInspectedBlockCount)
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
-	if options.GetFlushLatency == nil {
-		options.GetFlushLatency = func() time.Duration { return 0 }
+	options.MinRebuildSize = cmp.Or(options.MinRebuildSize, defaultMinRebuildSize)
+	if options.GetLatencies == nil {
+		options.GetLatencies = func() Latencies { return Latencies{} }
 	}
+	feedback := newFeedback(&options)
 	r := &Repairer{
-		options:           options,
-		store:             options.Store,
-		throttle:          newThrottle(&options, min(float64(options.CoreCount)*dutyCyclePerCore, maxDutyCycle)),
-		laterPassThrottle: newThrottle(&options, maxDutyCycle),
-		roundSignal:       make(chan struct{}, 1),
-		random:            rand.New(rand.NewPCG(options.Seed, 0)),
-		shortQueue:        newTaskQueue(),
-		copyQueue:         newTaskQueue(),
-		formerHolders:     make(map[placement.GroupIndex][]placement.NodeID),
-		unpatchable:       make(map[shardstore.Key]bool),
+		options:              options,
+		store:                options.Store,
+		feedback:             feedback,
+		throttle:             newThrottle(feedback, options.RepairRate),
+		laterPassThrottle:    newThrottle(feedback, options.RepairRate),
+		sourceThrottle:       newThrottle(feedback, math.MaxInt),
+		verificationThrottle: newThrottle(feedback, math.MaxInt),
+		roundSignal:          make(chan struct{}, 1),
+		random:               rand.New(rand.NewPCG(options.Seed, 0)),
+		shortQueue:           newTaskQueue(),
+		copyQueue:            newTaskQueue(),
+		formerHolders:        make(map[placement.GroupIndex][]placement.NodeID),
+		unpatchable:          make(map[shardstore.Key]bool),
 	}
-	r.laterPassThrottle.firstPass = r.throttle
+	r.laterPassThrottle.firstPass, r.laterPassThrottle.minShare = r.throttle, 1
 	return r
 }
 
@@ -144,6 +157,7 @@ func (r *Repairer) Run(ctx context.Context) {
 		r.runScrubber(ctx)
 	})
 	goroutines.Go(func() { r.runObsoleteChecks(ctx) })
+	goroutines.Go(func() { r.feedback.runMeasurements(ctx) })
 	for range workersPerQueue {
 		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
 		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
@@ -191,7 +205,10 @@ func (r *Repairer) RequestComparison(group placement.GroupIndex) {
 
 // GetCounters returns the repairer's measurements.
 func (r *Repairer) GetCounters() []wire.Counter {
-	return []wire.Counter{
+	share, _ := r.feedback.getShare()
+	counters := []wire.Counter{
+		{Name: "repair_share_percent", Value: uint64(100 * share)},
+		{Name: "repair_replayed_bytes", Value: r.replayedBytes.Load()},
 		{Name: "repair_pulled_bytes", Value: r.pulledBytes.Load()},
 		{Name: "repair_transfers", Value: r.transferCount.Load()},
 		{Name: "repair_patches", Value: r.patchCount.Load()},
@@ -200,4 +217,8 @@ func (r *Repairer) GetCounters() []wire.Counter {
 		{Name: "scrubbed_bytes", Value: r.scrubbedBytes.Load()},
 		{Name: "unverified_bytes", Value: r.measureUnverifiedBytes()},
 	}
+	if size := r.storedSize.Load(); size != nil {
+		counters = append(counters, wire.Counter{Name: wire.StoredSizeCounter, Value: *size})
+	}
+	return counters
 }

@@ -49,15 +49,32 @@ func (r *Repairer) rebuildFromHints(ctx context.Context, t *task) error {
 	return r.replayHints(ctx, &task{key: t.key, hints: t.hints})
 }
 
-// replayRefusedBatches applies the node's own hints of the batches that it has refused during a transfer.
-// They cost no more than those batches, so the replica gains on an owner that changes blocks faster than a transfer copies them.
-func (r *Repairer) replayRefusedBatches(ctx context.Context, key shardstore.Key) {
-	self := &placement.Node{ID: r.options.NodeID}
-	for state, refusedTarget := r.store.GetState(key); state.AppliedLSN < refusedTarget; state, refusedTarget = r.store.GetState(key) {
-		if r.isDamaged(key) || r.replayBatch(ctx, key, self) != nil {
-			return // The next pass copies the changes from a peer.
+// replayMissedBatches applies hints until the replica has the peers' version and the batches that it has refused. Hints are a
+// tenth of the size of the blocks that they change, so the replica also gains on an owner that changes blocks faster than a transfer copies them.
+// The caller pulls from a peer what remains after a missing hint or a failure.
+func (r *Repairer) replayMissedBatches(ctx context.Context, t *task) {
+	for !r.isDamaged(t.key) {
+		state, refusedTarget := r.store.GetState(t.key)
+		if state.AppliedLSN >= max(t.version, refusedTarget) || !r.replayNextBatch(ctx, t, state.AppliedLSN) {
+			return
 		}
 	}
+}
+
+// replayNextBatch reports whether a hint has advanced the replica from version.
+func (r *Repairer) replayNextBatch(ctx context.Context, t *task, version uint64) bool {
+	holders := []*placement.Node{{ID: r.options.NodeID}}
+	for index, listed := range t.hints.ranges {
+		// A node whose listed hints end at version may have stored further ones since.
+		if holder := t.hints.nodes[index]; listed.Base <= version && holder.ID != r.options.NodeID {
+			if holders = slices.DeleteFunc(holders, func(other *placement.Node) bool { return other == holder }); listed.AdvancesVersion(version) {
+				holders = slices.Insert(holders, 1, holder)
+			} else {
+				holders = append(holders, holder)
+			}
+		}
+	}
+	return slices.ContainsFunc(holders, func(holder *placement.Node) bool { return r.replayBatch(ctx, t.key, holder) == nil })
 }
 
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
@@ -79,11 +96,7 @@ func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *
 			return fmt.Errorf("%w: part %d is of batch %x, expected %x", wire.StatusOutOfSequence, part.Index, part.StreamID, streamID)
 		}
 		streamID = part.StreamID
-		page, err := r.convertHint(key, hint)
-		if err == nil {
-			err = transfer.ApplyPage(page)
-		}
-		if err != nil {
+		if err := r.applyHint(ctx, transfer, hint, source.ID == r.options.NodeID); err != nil {
 			return err
 		} else if part.IsLast {
 			r.replayCount.Add(1)
@@ -91,6 +104,22 @@ func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *
 		}
 	}
 	return ctx.Err()
+}
+
+// applyHint treats the node's own hints as a later pass, and exempts them from Options.RepairRate: owners add to them until the replay ends.
+func (r *Repairer) applyHint(ctx context.Context, transfer shardstore.Receiver, hint *wire.Hint, isOwn bool) error {
+	hintThrottle, fetchedSize := r.laterPassThrottle, 0
+	if !isOwn {
+		hintThrottle, fetchedSize = r.throttle, len(hint.Part.Deltas)
+	}
+	r.replayedBytes.Add(uint64(fetchedSize))
+	return hintThrottle.runPage(ctx, func() (int, error) {
+		page, err := r.convertHint(shardstore.Key{Name: hint.Name, Shard: hint.Shard}, hint)
+		if err == nil {
+			err = transfer.ApplyPage(page)
+		}
+		return fetchedSize, err
+	})
 }
 
 func (r *Repairer) fetchHint(ctx context.Context, source *placement.Node, request wire.ReadHint) (*wire.Hint, error) {

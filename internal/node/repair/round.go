@@ -25,11 +25,14 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 	var held []*groupInventory
 	var tasks []task
 	var differences [][]task
+	var storedSize, rebuildSize uint64
 	inventories, progress, peerCount := r.fetchInventories(ctx, clusterMap, skipsConvergedGroups)
 	interval = time.Duration(peerCount) * servertiming.RepairIntervalPerPeer
 	for _, inventory := range inventories {
 		own := r.store.ListShards([]placement.GroupIndex{inventory.group.Index})
 		interval += time.Duration(len(own)) * servertiming.RepairIntervalPerShard
+		inventory.ownSize = r.estimateTotalSize(own)
+		storedSize += inventory.ownSize
 		r.dropObsoleteHints(clusterMap, inventory)
 		r.noteObsoleteCandidates(inventory, own)
 		if isHolder(inventory.group, r.options.NodeID) {
@@ -42,6 +45,9 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 			}
 		}
 	}
+	if isFullRound := len(progress) == 0; isFullRound {
+		r.storedSize.Store(&storedSize)
+	}
 	hasDifferences := slices.ContainsFunc(differences, func(tasks []task) bool { return len(tasks) > 0 })
 	if hasDifferences && clock.Sleep(ctx, servertiming.CheckpointArrivalDelay) != nil {
 		return interval
@@ -53,10 +59,11 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		})
 		r.markExcessiveHints(inventory.group.Index, stale)
 		progress[inventory.group.Index] = r.advanceProgress(clusterMap, inventory, stale)
-		tasks = append(tasks, stale...)
+		rebuildSize += progress[inventory.group.Index].rebuildSize
+		tasks = append(tasks, r.omitCopiesOfLeavingNode(clusterMap, inventory.group, stale)...)
 	}
 	r.mutex.Lock()
-	r.progress = progress
+	r.progress, r.rebuildSize = progress, rebuildSize
 	r.mutex.Unlock()
 	r.queueTasks(tasks)
 	return interval

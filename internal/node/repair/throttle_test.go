@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,17 +12,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
-
-func TestFlushWaitsCountOnlyTowardsTheDiskDutyCycle(t *testing.T) {
-	const storeTime = 8 * time.Millisecond
-	for flushLatency, expected := range map[time.Duration]time.Duration{0: 4 * storeTime, time.Millisecond: 3 * storeTime, time.Second: 2 * storeTime} {
-		pageThrottle := newThrottle(&Options{
-			RepairRate: math.MaxInt, IsServingCommits: func() bool { return true }, GetFlushLatency: func() time.Duration { return flushLatency },
-		}, 4*dutyCyclePerCore)
-		pageThrottle.finishPage(0, partSize, 0, storeTime)
-		require.Equal(t, expected, pageThrottle.lastInterval, "flushLatency=%v", flushLatency)
-	}
-}
 
 func TestRepairRateLimitsAllPassesTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -40,7 +28,7 @@ func TestRepairRateLimitsAllPassesTogether(t *testing.T) {
 					if err != nil {
 						return
 					}
-					pageThrottle.finishPage(reserved, partSize, 0, 0)
+					pageThrottle.finishPage(reserved, partSize, 0)
 					pageCount.Add(1)
 				}
 			})

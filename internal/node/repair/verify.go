@@ -4,20 +4,30 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
-	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
+
+// maxVerifierCount saturates a disk of several GB/s. A verifier waits for the disk about half of its time.
+const maxVerifierCount = 16
 
 // runVerification reads the unverified blocks until ctx ends. The cluster is not healthy while a holder has any.
 func (r *Repairer) runVerification(ctx context.Context) {
 	for ctx.Err() == nil {
 		ranges := r.store.ListUnverifiedRanges()
+		var workers errgroup.Group
+		workers.SetLimit(min(2*r.options.CoreCount, maxVerifierCount))
 		for _, remaining := range ranges {
-			if err := r.verifyRange(ctx, remaining); err != nil && ctx.Err() == nil && !r.isUnreadable(remaining.Key) {
-				r.options.Logger.Warn("verifying a shard failed", "database", remaining.Name, "shard", remaining.Shard, "error", err)
-			}
+			workers.Go(func() error {
+				if err := r.verifyRange(ctx, remaining); err != nil && ctx.Err() == nil && !r.isUnreadable(remaining.Key) {
+					r.options.Logger.Warn("verifying a shard failed", "database", remaining.Name, "shard", remaining.Shard, "error", err)
+				}
+				return nil
+			})
 		}
+		_ = workers.Wait() // They log their errors.
 		var retry <-chan time.Time
 		if len(ranges) > 0 {
 			retry = time.After(inspectionRetryDelay)
@@ -30,16 +40,12 @@ func (r *Repairer) runVerification(ctx context.Context) {
 	}
 }
 
-// verifyRange reads at full speed, or half of the time while the node serves commits.
 func (r *Repairer) verifyRange(ctx context.Context, remaining shardstore.UnverifiedRange) (err error) {
 	for count := -1; err == nil && count != 0 && remaining.BlockCount > 0; remaining.BlockCount -= count {
-		start := time.Now()
-		if remaining.FirstBlock, count, err = r.store.VerifyBlocks(remaining.Key, remaining.FirstBlock); err != nil {
-			return err
-		}
-		if err = ctx.Err(); r.options.IsServingCommits() {
-			err = clock.Sleep(ctx, time.Since(start))
-		}
+		err = r.verificationThrottle.runPage(ctx, func() (size int, err error) {
+			remaining.FirstBlock, count, err = r.store.VerifyBlocks(remaining.Key, remaining.FirstBlock)
+			return count * placement.BlockSize, err
+		})
 	}
 	return err
 }

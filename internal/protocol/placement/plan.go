@@ -6,8 +6,11 @@ import (
 )
 
 const (
-	// maxIncomingCount limits the unfinished catch-ups and shard copies that moves put on one node.
-	maxIncomingCount = 8
+	// The unfinished catch-ups and shard copies that moves put on one node are limited to maxIncomingSize bytes,
+	// within a range of counts. A move takes about a second even if its group is empty.
+	maxIncomingSize  = 4 << 30
+	minIncomingLimit = 8
+	maxIncomingLimit = 512
 	// incomingReplicaIndex is the index in Members of the successor of Group.Leaving.
 	incomingReplicaIndex = ReplicaCount - 1
 )
@@ -20,6 +23,8 @@ type Progress struct {
 	CatchUpGeneration uint64
 	ShardGeneration   uint64
 	StaleShardCount   uint32
+	// NeedsRebuild says that the replica lacks most of the group's data, and that its node has much to copy.
+	NeedsRebuild bool
 	// AwaitedNodes lists the members that this member needs and cannot read. It then also has the member itself, if its disk is no source.
 	AwaitedNodes []NodeID
 }
@@ -31,6 +36,8 @@ type Observer interface {
 	IsOverdue(node NodeID) bool
 	// HasFreeSpace reports whether node can store more.
 	HasFreeSpace(node NodeID) bool
+	// GetMeanGroupSize returns the bytes of one replica of an average group, or math.MaxUint64 if that is unknown.
+	GetMeanGroupSize() uint64
 }
 
 type planner struct {
@@ -42,6 +49,11 @@ type planner struct {
 	// isTarget and incomingCounts are indexed by NodeID.
 	isTarget       []bool
 	incomingCounts []int
+	// isShedding has the nodes that hand over a replica role, or need a rebuild. They get no role for the sake of balance.
+	isShedding map[NodeID]bool
+	// copyLoad counts the groups whose shards each node has yet to copy.
+	copyLoad         *loadTable
+	maxIncomingCount int
 	// groupSize is the number of members that the active nodes allow.
 	groupSize int
 	// listUndrainedNodes caches findUndrainedNodes.
@@ -55,7 +67,7 @@ type planner struct {
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
-	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby)
+	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby, p.distributeRebuild)
 	p.applyFirstStep(p.evictMember, p.addMember)
 	p.applyFirstStep(p.separateDomains)
 	// The imbalance that a demotion causes ends with the return of its node.
@@ -90,14 +102,34 @@ func newPlanner(editor *Editor, observer Observer) *planner {
 	}
 	p.balancer = newBalancer(base, targets)
 	p.groupSize, p.listUndrainedNodes = p.computeGroupSize(), sync.OnceValue(p.findUndrainedNodes)
+	p.isShedding, p.copyLoad = map[NodeID]bool{}, newLoadTable(nil, ReplicaCount, p.topology, targets)
+	p.maxIncomingCount = computeIncomingLimit(observer.GetMeanGroupSize())
 	for _, group := range base.Groups {
-		for index, member := range group.Members {
-			if member.Joined == group.ChangeGeneration || group.Leaving != 0 && index == incomingReplicaIndex {
-				p.incomingCounts[member.Node]++
-			}
-		}
+		p.countUnfinishedWork(group)
 	}
 	return p
+}
+
+func computeIncomingLimit(groupSize uint64) int {
+	return int(min(max(maxIncomingSize/max(groupSize, 1), minIncomingLimit), maxIncomingLimit))
+}
+
+func (p *planner) countUnfinishedWork(group *Group) {
+	if group.Leaving != 0 {
+		p.isShedding[group.Leaving] = true
+	}
+	for index, member := range group.Members {
+		isCopying := group.Leaving != 0 && index == incomingReplicaIndex
+		if isCopying || member.Joined == group.ChangeGeneration {
+			p.incomingCounts[member.Node]++
+		}
+		if !isCopying && index < ReplicaCount && p.observer.GetProgress(group, member).NeedsRebuild {
+			isCopying, p.isShedding[member.Node] = true, true
+		}
+		if isCopying {
+			p.copyLoad.addLoad(member.Node, 1)
+		}
+	}
 }
 
 func (p *planner) isUp(member Member) bool { return p.base.GetNode(member.Node).IsUp }
@@ -187,42 +219,6 @@ func (p *planner) listPromotable(group *Group) []NodeID {
 	return standbys
 }
 
-// promoteStandby replaces a replica that is overdue. It ignores
-// maxIncomingCount, since shards lack a copy and nodes throttle their own repair.
-func (p *planner) promoteStandby(group Group) bool {
-	for index, replica := range group.Members[:ReplicaCount] {
-		if p.isUp(replica) || !p.observer.IsOverdue(replica.Node) || !p.canMoveReplica(&group, index) {
-			continue
-		}
-		standbys := p.listPromotable(&group)
-		if promotion := p.findPromotion(&group, index, standbys); promotion.target != 0 {
-			p.startMove(group, promotion)
-			return true
-		}
-		// If every standby shares a host or a zone with another replica, only a new member can take the copy.
-		if len(standbys) > 0 && p.canChangeMember(&group, index) && p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true})) {
-			return true
-		}
-	}
-	return false
-}
-
-// findPromotion returns the best move of the role at index to one of standbys. At an equal penalty, the least loaded standby
-// ranks behind one that already holds the shards, and behind one that has less than half as many groups to copy.
-func (p *planner) findPromotion(group *Group, index int, standbys []NodeID) move {
-	best := p.findMove(group.Members, index, moveFilter{standbys: standbys})
-	for _, standby := range standbys {
-		hasShorterQueue := p.incomingCounts[best.target] >= 2*p.incomingCounts[standby]+maxIncomingCount
-		if best.target == group.Leaving || standby != group.Leaving && !hasShorterQueue {
-			continue
-		}
-		if other := p.findMove(group.Members, index, moveFilter{standbys: []NodeID{standby}}); other.target != 0 && other.penalty == best.penalty {
-			best = other
-		}
-	}
-	return best
-}
-
 // separateDomains moves a copy off a host or a zone that has too many. If the others have too few nodes for that, it removes a member.
 func (p *planner) separateDomains(group Group) bool {
 	if !p.hasViolation(group.Members) {
@@ -249,16 +245,21 @@ func (p *planner) rebalanceGroup(group Group) bool {
 	}
 	filter := moveFilter{standbys: p.listPromotable(&group), allowsSwap: p.countVoters(&group, -1) == len(group.Members)}
 	for _, improvement := range p.findImprovements(group.Members, filter) {
-		if p.tryMove(group, improvement) {
+		if !p.isPrematureRefill(&group, improvement) && p.tryMove(group, improvement) {
 			return true
 		}
 	}
 	return false
 }
 
+// isPrematureRefill reports whether m only evens out the load, and would delay the rebuild of what its target has lost.
+func (p *planner) isPrematureRefill(group *Group, m move) bool {
+	return m.index < ReplicaCount && p.isShedding[m.target] && m.penalty == p.computePenalty(group.Members)
+}
+
 // tryMove starts m if it has a target that is below maxIncomingCount.
 func (p *planner) tryMove(group Group, m move) bool {
-	if m.target == 0 || p.incomingCounts[m.target] >= maxIncomingCount {
+	if m.target == 0 || p.incomingCounts[m.target] >= p.maxIncomingCount {
 		return false
 	}
 	p.startMove(group, m)
@@ -272,6 +273,7 @@ func (p *planner) startMove(group Group, m move) {
 		if group.Leaving == 0 || m.isReversal(&group) {
 			group.Leaving = group.Members[m.index].Node
 		}
+		p.copyLoad.addLoad(m.target, 1)
 		members[m.index], members[incomingReplicaIndex] = members[incomingReplicaIndex], members[m.index]
 	}
 	group.Demotions = p.updateDemotions(&group, m, members)

@@ -15,10 +15,11 @@ func TestReturningRackRegainsItsReplicaRoles(t *testing.T) {
 		for _, isUp := range []bool{false, true, false, true} {
 			for _, node := range initial.Nodes {
 				cluster.stalled[node.ID] = isCopyStalled
-				cluster.setNode(node.ID, NodeActive, isUp || node.Rack != "rack-0")
+				cluster.setNode(node.ID, NodeActive, isUp || node.Rack != "rack-0" && node.ID != 2)
 			}
 			cluster.runUntilConverged()
 		}
+		require.Positive(t, cluster.replicaMoveCount)
 		for index, group := range cluster.current.Groups {
 			require.ElementsMatch(t, initial.Groups[index].Members[:ReplicaCount], group.Members[:ReplicaCount], "isCopyStalled=%v", isCopyStalled)
 			require.Empty(t, group.Demotions)
@@ -31,7 +32,7 @@ func TestPromotionsAvoidANodeWithManyUnfinishedCopies(t *testing.T) {
 	cluster.setNode(1, NodeLost, false)
 	cluster.runUntilConverged()
 	cluster.setNode(1, NodeActive, true)
-	cluster.setNode(2, NodeActive, false)
+	cluster.setNode(2, NodeLost, false)
 	cluster.runPlan()
 	counts := newPlanner(NewEditor(cluster.current), cluster).incomingCounts
 	const promotionCount = 640 * ReplicaCount / 4

@@ -109,6 +109,13 @@ func TestColocatedGroupsSeparateEvenly(t *testing.T) {
 func TestFailedDiskIsReplacedOnItsHostBeforeItIsLost(t *testing.T) {
 	cluster := newModelWithNodes(t, listHostNodes(0, 3, 3, 3), 288)
 	cluster.setNode(1, NodeActive, false)
+	cluster.setNode(4, NodeActive, false)
+	cluster.runUntilConverged()
+	for _, group := range cluster.current.Groups {
+		require.NotSubset(t, ListNodes(group.Members[:ReplicaCount]), []NodeID{1, 4})
+	}
+	cluster.setNode(1, NodeLost, false)
+	cluster.setNode(4, NodeActive, true)
 	cluster.runUntilConverged()
 	for _, group := range cluster.current.Groups {
 		require.NotContains(t, group.ListShardHolders(), NodeID(1))

@@ -18,6 +18,9 @@ type model struct {
 	current *Map
 	// stalled holds the nodes that are up but make no progress.
 	stalled map[NodeID]bool
+	// emptyReplicas has, for a group, the replica that has lost its shards.
+	emptyReplicas map[GroupIndex]NodeID
+	groupSize     uint64
 	// replicaMoveCount counts the replicas that had to copy a group's shards.
 	replicaMoveCount int
 }
@@ -54,12 +57,12 @@ func newModelWithNodes(t failer, nodes []Node, groupCount int) *model {
 		node.IsUp = true
 		editor.SetNode(node)
 	}
-	return &model{t: t, current: editor.GetMap(), stalled: map[NodeID]bool{}}
+	return &model{t: t, current: editor.GetMap(), stalled: map[NodeID]bool{}, groupSize: 260e9}
 }
 
 func (m *model) GetProgress(group *Group, member Member) Progress {
 	if !m.current.GetNode(member.Node).IsUp || m.stalled[member.Node] {
-		return Progress{IsVoting: member.Joined != group.ChangeGeneration}
+		return Progress{IsVoting: member.Joined != group.ChangeGeneration, NeedsRebuild: m.emptyReplicas[group.Index] == member.Node}
 	}
 	return Progress{IsVoting: true, CatchUpGeneration: group.Generation, ShardGeneration: group.Generation}
 }
@@ -67,6 +70,8 @@ func (m *model) GetProgress(group *Group, member Member) Progress {
 func (m *model) IsOverdue(node NodeID) bool { return !m.current.GetNode(node).IsUp }
 
 func (*model) HasFreeSpace(NodeID) bool { return true }
+
+func (m *model) GetMeanGroupSize() uint64 { return m.groupSize }
 
 func (m *model) setNode(id NodeID, state NodeState, isUp bool) {
 	node := *m.current.GetNode(id)

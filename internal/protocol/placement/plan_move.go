@@ -67,11 +67,13 @@ type moveFilter struct {
 	requiresGain bool
 	// furtherTargets are permitted although they are not in service. None is a member.
 	furtherTargets []NodeID
+	// load, unless it is nil, ranks the targets in place of their roles.
+	load *loadTable
 }
 
 // findMove returns the best move of the role at index; its target is 0 if there is none.
 func (b *balancer) findMove(members []Member, index int, filter moveFilter) move {
-	load := b.getLoad(index)
+	load := cmp.Or(filter.load, b.getLoad(index))
 	var best move
 	var buffer [MaxMemberCount]Member
 	considerTarget := func(target NodeID) {

@@ -109,13 +109,15 @@ func TestSecondFailedReplicaKeepsItsRoleUntilItIsLost(t *testing.T) {
 }
 
 func TestStalledNodeReceivesALimitedNumberOfGroups(t *testing.T) {
-	cluster := newModel(t, 8, 0, 256)
-	added := cluster.addNode(0)
-	cluster.stalled[added] = true
-	cluster.runUntilConverged()
-	load := newLoadTable(cluster.current.Groups, MaxMemberCount, newTopology(cluster.current), nil)
-	if load.counts[added] != maxIncomingCount {
-		t.Fatalf("the new node is in %d groups, expected %d", load.counts[added], maxIncomingCount)
+	for groupSize, expected := range map[uint64]int{260e9: 8, 64 << 20: 64, 0: 512} {
+		cluster := newModel(t, 8, 0, 3840)
+		added := cluster.addNode(0)
+		cluster.stalled[added], cluster.groupSize = true, groupSize
+		cluster.runUntilConverged()
+		load := newLoadTable(cluster.current.Groups, MaxMemberCount, newTopology(cluster.current), nil)
+		if load.counts[added] != expected {
+			t.Fatalf("the new node is in %d groups of %d bytes, expected %d", load.counts[added], groupSize, expected)
+		}
 	}
 }
 

@@ -77,6 +77,8 @@ type GroupReport struct {
 	StaleShardCount uint32
 	// UnreachablePeers lists the members that are up, and did not answer this replica's last comparison of shards.
 	UnreachablePeers []placement.NodeID
+	// NeedsRebuild is that of placement.Progress.
+	NeedsRebuild bool
 }
 
 // CodeFields implements codec.Value.
@@ -86,8 +88,13 @@ func (g *GroupReport) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &g.AwaitedNodes, codec.CodeInteger)
 	codec.CodeInteger(c, &g.ShardGeneration)
 	codec.CodeInteger(c, &g.StaleShardCount)
-	codec.CodeSlice(c, &g.UnreachablePeers, codec.CodeInteger)
+	if codec.CodeSlice(c, &g.UnreachablePeers, codec.CodeInteger); c.HasVersion(version4) {
+		codec.CodeBool(c, &g.NeedsRebuild)
+	}
 }
+
+// StoredSizeCounter names the size of a node's shards. A node of release 0.2.1 lacks it, and so does one that has not listed them yet.
+const StoredSizeCounter = "shard_stored_bytes"
 
 // Counter is a named measurement of a node.
 type Counter struct {
