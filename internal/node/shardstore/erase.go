@@ -48,6 +48,8 @@ func (h *shard) endsReplacement(next *header) bool {
 
 func (s *Store) eraseEntries(locations []wal.Location) {
 	if s.log == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
 		s.replayedErasures = append(s.replayedErasures, locations...)
 	} else if len(locations) > 0 {
 		s.log.EraseEntries(locations)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -19,18 +20,18 @@ func (s *Store) recoverShards(ctx context.Context) (err error) {
 	if err := s.fileSystem.CreateDirectory(s.fileDirectory); err != nil {
 		return err
 	}
-	var obsolete []wal.Location
 	logOptions := wal.Options{
 		SegmentSize: s.options.SegmentSize, ErasureInterval: s.options.ErasureInterval, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
 	}
-	s.log, err = wal.Open(s.fileSystem, s.logDirectory, logOptions, func(location wal.Location, data []byte) error {
-		replaced, err := s.replayEntry(location, data)
-		obsolete = append(obsolete, replaced...)
-		return cmp.Or(err, ctx.Err())
-	})
-	if err != nil {
-		return err
+	replay := s.startReplayer(ctx)
+	log, openErr := wal.Open(s.fileSystem, s.logDirectory, logOptions, replay.queueEntry)
+	obsolete, err := replay.finishReplay()
+	if openErr != nil {
+		return cmp.Or(err, openErr)
+	} else if err != nil {
+		return errors.Join(err, log.Close())
 	}
+	s.log = log
 	for _, location := range obsolete {
 		s.log.Free(location)
 	}
@@ -51,28 +52,6 @@ func (s *Store) discardReplayedState() {
 	defer s.mutex.Unlock()
 	clear(s.groups)
 	clear(s.unverified)
-}
-
-func (s *Store) replayEntry(location wal.Location, data []byte) (obsolete []wal.Location, err error) {
-	var record entry
-	if err := codec.DecodeValue(data, &record); err != nil {
-		return nil, fmt.Errorf("decode the entry at %+v: %w", location, err)
-	}
-	key := GetKey(&record.ShardState)
-	if err := s.validateKey(key); err != nil {
-		return nil, err
-	}
-	shard := s.findOrCreateShard(key)
-	if record.CopiedSerial != 0 {
-		return s.publishCopy(shard, &record, location), nil
-	}
-	added, err := shard.parseRun(bytes.Clone(record.Deltas), record.Stamp)
-	if err != nil {
-		return nil, err
-	}
-	obsolete = s.publishHeader(shard, record.header, added, location)
-	s.coalesceNewestRuns(shard)
-	return obsolete, nil
 }
 
 // reloadParts reads the live parts that the replay had coalesced with folded ones. They precede all runs.
@@ -106,6 +85,21 @@ func (s *Store) restoreParts(shard *shard) error {
 	return s.reloadParts(shard)
 }
 
+// restoreAllParts returns the result of restoreParts for each of shards.
+func (s *Store) restoreAllParts(shards []*shard) []error {
+	results := make([]error, len(shards))
+	var workers sync.WaitGroup
+	for firstIndex := range replayWorkerCount {
+		workers.Go(func() {
+			for index := firstIndex; index < len(shards); index += replayWorkerCount {
+				results[index] = s.restoreParts(shards[index])
+			}
+		})
+	}
+	workers.Wait()
+	return results
+}
+
 // reconcileShards lowers the version of each shard that lacks a run or a file,
 // and removes the files of no shard.
 func (s *Store) reconcileShards() error {
@@ -119,7 +113,8 @@ func (s *Store) reconcileShards() error {
 	if err != nil {
 		return err
 	}
-	for _, shard := range shards {
+	restoreErrors := s.restoreAllParts(shards)
+	for index, shard := range shards {
 		state := shard.header
 		shard.extent = shard.countSlots(state.BlockCount)
 		if cause := cmp.Or(causes[shard], markReferencedFiles(shard, fileNames, isReferenced)); cause != nil {
@@ -129,7 +124,7 @@ func (s *Store) reconcileShards() error {
 			continue
 		}
 		s.markUnverified(shard, state.FileExtent)
-		if cause := s.restoreParts(shard); cause != nil && !errors.Is(cause, wal.ErrCorrupt) {
+		if cause := restoreErrors[index]; cause != nil && !errors.Is(cause, wal.ErrCorrupt) {
 			return fmt.Errorf("reload the unfolded parts of %v: %w", shard.key, cause)
 		} else if cause != nil {
 			state.AppliedLSN = state.FoldedVersion

@@ -11,6 +11,7 @@ const maxScanWindowSize = 1 << 20
 // scanner reads a log sequentially during Open.
 type scanner struct {
 	log         *Log
+	readAhead   readAhead
 	window      []byte
 	windowStart uint64
 	// durableEnd is that of the current run in the manifest.
@@ -23,6 +24,9 @@ type scanner struct {
 // readBytes returns size bytes at position, which are valid until the next call.
 func (s *scanner) readBytes(position, size uint64) ([]byte, error) {
 	if position < s.windowStart || position+size > s.windowStart+uint64(len(s.window)) {
+		if position < s.windowStart {
+			s.readAhead.discardChunks()
+		}
 		s.windowStart = alignDown(position, disk.Alignment)
 		windowEnd := min(alignUp(position+max(size, min(maxScanWindowSize, s.log.segmentSize)), disk.Alignment), s.log.getPreparedEndLocked())
 		windowSize := int(windowEnd - s.windowStart)
@@ -30,7 +34,7 @@ func (s *scanner) readBytes(position, size uint64) ([]byte, error) {
 			s.window = disk.AllocateAligned(windowSize)
 		}
 		s.window = s.window[:windowSize]
-		if readExtents(s.log.appendExtentsLocked(nil, s.windowStart, s.window)) != nil {
+		if s.readAhead.readAt(s.log, s.window, s.windowStart) != nil {
 			if err := s.readWindowByPages(); err != nil {
 				return nil, err
 			}
@@ -94,6 +98,7 @@ func hasZeroedSector(payload []byte, position uint64) bool {
 
 // replayRuns replays all runs and leaves l.end after the last valid entry.
 func (l *Log) replayRuns(reader *scanner, replay func(Location, []byte) error) error {
+	defer reader.readAhead.discardChunks()
 	for index := range l.runs {
 		current := &l.runs[index]
 		limit := current.durableEnd
