@@ -17,19 +17,24 @@ const cacheProbeCount = 8
 // pointFiles are the files of one header of a shard, open for point reads. Every other
 // operation opens them by path. shard.pointFiles is nil, or matches shard.header.
 type pointFiles struct {
-	// referenceCount counts shard.pointFiles and the running reads. The files are closed at 0.
-	referenceCount atomic.Int32
-	// wasUsed says that a read has acquired the files.
-	wasUsed atomic.Bool
-	// isUnbuffered is false if the page cache had the shard when the files were opened, as after an import or a scan.
-	isUnbuffered bool
-	own          blockFile
+	*openFiles
+	own blockFile
 	// runs are in the order in which their deltas apply.
 	runs []pointRun
+	// wasUsed says that a read has acquired the files.
+	wasUsed atomic.Bool
+}
+
+// openFiles are shared by the pointFiles of consecutive headers that name the same files.
+type openFiles struct {
+	// referenceCount counts shard.pointFiles and the running reads. The files are closed at 0.
+	referenceCount atomic.Int32
+	// isUnbuffered is false if the page cache had the shard when the files were opened, as after an import or a scan.
+	isUnbuffered bool
+	runFiles     [levelCount]disk.File
 	// frozen has an element for each file of the header's image. At most openFrozenFileCount become set.
 	frozen      []atomic.Pointer[blockFile]
 	frozenCount atomic.Int32
-	runFiles    []disk.File
 }
 
 // pointRun is a stored run with its open file.
@@ -81,7 +86,9 @@ func (f *pointFiles) closeFiles() {
 		f.frozen[index].Load().closeFile()
 	}
 	for _, file := range f.runFiles {
-		_ = file.Close() // Nothing was written.
+		if file != nil {
+			_ = file.Close() // Nothing was written.
+		}
 	}
 }
 
@@ -123,8 +130,11 @@ func (s *Store) preparePointFiles(shard *shard, slots []pointSpan) {
 // if reads use the current ones, so that none of them waits for that. The caller holds writeLock.
 func (s *Store) openNextPointFiles(shard *shard, next *header) *pointFiles {
 	current := shard.pointFiles.Load()
-	if current == nil || shard.header.describesSameFiles(next) || !current.wasUsed.Load() {
+	if current == nil || shard.header.describesSameFiles(next) {
 		return nil
+	}
+	if reused := shard.reusePointFiles(next); reused != nil || !current.wasUsed.Load() {
+		return reused
 	}
 	opened := s.openPointFiles(shard, next, current.isUnbuffered)
 	for currentIndex, reference := range shard.header.Image.listFiles() {
@@ -134,6 +144,33 @@ func (s *Store) openNextPointFiles(shard *shard, next *header) *pointFiles {
 		}
 	}
 	return opened
+}
+
+// reusePointFiles returns nil unless next has only the files that are open.
+func (h *shard) reusePointFiles(next *header) *pointFiles {
+	if next.FileExtent == 0 || next.FileID != h.header.FileID || next.Image != h.header.Image {
+		return nil
+	}
+	current := h.acquirePointFiles()
+	if current == nil {
+		return nil
+	}
+	f := &pointFiles{openFiles: current.openFiles, own: current.own}
+	f.own.setGeneration(next.FileGeneration)
+	isValid := next.FileGeneration == h.header.FileGeneration || f.own.isCurrent()
+	for level, reference := range next.RunFiles {
+		index := h.findRunFileIndex(level, reference)
+		previous := &h.header.RunFiles[level]
+		isValid = isValid && reference.ID == previous.ID && reference.SharedName == previous.SharedName &&
+			(reference.ID == 0 || index != nil && f.runFiles[level].IsLinked())
+		f.addRuns(level, index)
+	}
+	// A buffered shard is opened again, which notices if it has left the page cache.
+	if !isValid || !f.isUnbuffered {
+		f.releaseFiles()
+		return nil
+	}
+	return f
 }
 
 // swapPointFilesLocked precedes the assignment of next to h.header. The caller releases the result.
@@ -153,16 +190,16 @@ func (s *Store) openPointFiles(shard *shard, state *header, isUnbuffered bool) *
 	if err != nil {
 		return nil
 	}
-	f := &pointFiles{
+	f := &pointFiles{openFiles: &openFiles{
 		isUnbuffered: isUnbuffered || !file.isInPageCache(state.FileExtent),
 		frozen:       make([]atomic.Pointer[blockFile], len(state.Image.listFiles())),
-	}
+	}}
 	f.referenceCount.Store(1)
 	file.frozen.closeFiles()
 	f.own, err = s.openBlockFile(&shardFile{File: file.File, path: file.path}, state.FileGeneration, f.isUnbuffered)
-	for _, source := range file.runFiles {
+	for level, source := range file.runFiles {
 		if source.file != nil {
-			err = errors.Join(err, s.addRunFile(f, source))
+			err = errors.Join(err, s.addRunFile(f, level, source))
 		}
 	}
 	if err != nil {
@@ -191,7 +228,8 @@ func (f *shardFile) isInPageCache(extent slot) bool {
 
 // openBlockFile returns the owner of buffered, also with an error.
 func (s *Store) openBlockFile(buffered *shardFile, generation uint64, isUnbuffered bool) (f blockFile, err error) {
-	f = blockFile{data: buffered.File, cacheKey: readcache.Key(xxh3.HashStringSeed(buffered.path, generation)), generation: generation, buffered: buffered}
+	f = blockFile{data: buffered.File, buffered: buffered}
+	f.setGeneration(generation)
 	if isUnbuffered {
 		f.data, err = s.fileSystem.OpenFile(buffered.path, disk.OpenUnbuffered|disk.OpenRandom)
 	}
@@ -199,7 +237,7 @@ func (s *Store) openBlockFile(buffered *shardFile, generation uint64, isUnbuffer
 }
 
 // addRunFile makes f the owner of source.
-func (s *Store) addRunFile(f *pointFiles, source runFile) (err error) {
+func (s *Store) addRunFile(f *pointFiles, level int, source runFile) (err error) {
 	data := source.file.File
 	if f.isUnbuffered {
 		source.file.closeFile()
@@ -207,11 +245,20 @@ func (s *Store) addRunFile(f *pointFiles, source runFile) (err error) {
 			return err
 		}
 	}
-	f.runFiles = append(f.runFiles, data)
-	for _, stored := range source.index.listRuns() {
-		f.runs = append(f.runs, pointRun{stored, data})
-	}
+	f.runFiles[level] = data
+	f.addRuns(level, source.index)
 	return nil
+}
+
+// addRuns accepts a nil index.
+func (f *pointFiles) addRuns(level int, index *runFileIndex) {
+	for _, stored := range index.listRuns() {
+		f.runs = append(f.runs, pointRun{stored, f.runFiles[level]})
+	}
+}
+
+func (f *blockFile) setGeneration(generation uint64) {
+	f.generation, f.cacheKey = generation, readcache.Key(xxh3.HashStringSeed(f.buffered.path, generation))
 }
 
 // addFrozenFile tries to set f.frozen[index]. The caller has a reference to f.
