@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -9,6 +12,8 @@ import (
 // readReactor runs the point reads of one poller; see journal/node-read-path.md.
 type readReactor struct {
 	*shardstore.PointReader
+	// waiting has the requests that have found the reader full, oldest first.
+	waiting []*pointCall
 	// answered has the requests whose replies are queued, so that the replies to one client share a packet.
 	answered []transport.Responder
 }
@@ -21,12 +26,32 @@ func (n *Node) OpenReactor(wakePoller func()) transport.Reactor {
 // Poll implements transport.Reactor.
 func (r *readReactor) Poll() (isRunning bool) {
 	isRunning = r.PointReader.Poll()
+	for r.startWaitingReads() {
+		isRunning = r.PointReader.Poll()
+	}
 	for _, responder := range r.answered {
 		responder.FlushReplies()
 	}
 	clear(r.answered)
 	r.answered = r.answered[:0]
 	return isRunning
+}
+
+// startWaitingReads also drops the requests whose callers have given up. It reports whether it has started any.
+func (r *readReactor) startWaitingReads() (hasStarted bool) {
+	for ; len(r.waiting) > 0; r.waiting[0], r.waiting = nil, r.waiting[1:] {
+		switch c := r.waiting[0]; {
+		case c.IsAbandoned() || time.Since(c.node.startTime)-c.startUptime > servertiming.MaxAdmissionWait:
+			r.answered = append(r.answered, c.responder)
+			c.dropRequest()
+		case r.IsFull():
+			return hasStarted
+		default:
+			hasStarted = true
+			r.StartRead(c.request.(*wire.ReadBlocks), c)
+		}
+	}
+	return hasStarted
 }
 
 // pointCall implements shardstore.PointReceiver.
@@ -52,7 +77,11 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 	}
 	if responder, mayHaveReactor := c.responder.(transport.ReactorResponder); mayHaveReactor {
 		if reactor, hasReactor := responder.GetReactor(n).(*readReactor); hasReactor {
-			reactor.StartRead(request, &pointCall{c, reactor})
+			if read := (&pointCall{c, reactor}); reactor.IsFull() {
+				reactor.waiting = append(reactor.waiting, read)
+			} else {
+				reactor.StartRead(request, read)
+			}
 			return
 		}
 	}

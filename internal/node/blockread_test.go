@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -40,14 +41,14 @@ func TestStalledReadDelaysNoOtherRequestOfItsPoller(t *testing.T) {
 		locks, err := logstore.Open(memdisk.New(memdisk.Options{}), "locks", logstore.Options{})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, locks.Close()) }()
-		n := &Node{ctx: t.Context(), locks: locks, shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
+		n := &Node{ctx: t.Context(), startTime: time.Now(), locks: locks, shards: shards, options: Options{Clock: func() time.Duration { return 0 }}}
 		n.admission.MaxWait, n.admission.StartGoroutine = time.Minute, n.startTask
 		n.isRegistered.Store(true)
 		reactor := n.OpenReactor(func() {})
 		startRead := func(reactor transport.Reactor, block uint64) *reactorResponder {
 			responder := &reactorResponder{reactor: reactor}
 			request := &wire.ReadBlocks{Route: wire.Route{Name: "orders"}, FirstBlock: block, BlockCount: 1, MaxVersion: math.MaxUint64}
-			n.startBlockRead(&call{node: n, responder: responder, request: request}, request)
+			n.startBlockRead(&call{node: n, responder: responder, request: request, startUptime: time.Since(n.startTime)}, request)
 			synctest.Wait()
 			return responder
 		}
@@ -64,9 +65,20 @@ func TestStalledReadDelaysNoOtherRequestOfItsPoller(t *testing.T) {
 		hit := startRead(reactor, 0)
 		require.True(t, reactor.Poll())
 		require.Equal(t, []bool{false, true}, []bool{miss.wasSent, hit.wasSent})
+
+		// The reader takes 4 MiB of reads. The others wait until their callers have given up.
+		const runningCount = 4 << 20 / (2 * placement.BlockSize)
+		for range runningCount + 9 {
+			startRead(reactor, 2)
+		}
+		time.Sleep(servertiming.MaxAdmissionWait + 1)
+		latest := startRead(reactor, 3)
+		require.True(t, reactor.Poll())
+		require.EqualValues(t, 10, n.counters.droppedRequests.Load())
 		close(resumed)
-		synctest.Wait()
-		require.False(t, reactor.Poll())
-		require.True(t, miss.wasSent)
+		for reactor.Poll() {
+			synctest.Wait()
+		}
+		require.Equal(t, []bool{true, true}, []bool{miss.wasSent, latest.wasSent})
 	})
 }

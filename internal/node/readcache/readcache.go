@@ -164,6 +164,9 @@ func (c *Cache) DropPages(first Key, pageCount int) {
 // MovePages empties c into target, which may be nil. It proceeds in the order of
 // the frames and frees them, so the two caches need little more memory than the larger one.
 func (c *Cache) MovePages(target *Cache) {
+	if c.frameCount.Load() == 0 {
+		return
+	}
 	keys := make([]Key, len(c.sets)*wayCount)
 	for index := range c.sets {
 		s := &c.sets[index]

@@ -120,42 +120,6 @@ func TestShardChangesDuringStalledPointRead(t *testing.T) {
 	}
 }
 
-type countingReceiver struct{ successCount, failureCount int }
-
-func (c *countingReceiver) FinishPointRead(blocks *wire.BlockRange) {
-	if blocks == nil {
-		c.failureCount++
-	} else {
-		c.successCount++
-	}
-}
-
-func TestStalledDiskBoundsPointReadsAndDelaysNoHit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := createReplica(t, 48)
-		require.NotNil(t, r.ReadPointBlocks(createBlockRead(12)))
-		var hits, misses countingReceiver
-		reader, request := r.OpenPointReader(func() {}), createBlockRead(36)
-		request.BlockCount = 12
-		const requestCount = 400
-		resume := r.stallReads(func() {
-			for index := range requestCount {
-				if reader.StartRead(request, &misses); index == 0 {
-					reader.Poll()
-					reader.StartRead(createBlockRead(12), &hits)
-				}
-			}
-			reader.Poll()
-		})
-		require.Equal(t, countingReceiver{successCount: 1}, hits)
-		runningCount := requestCount - misses.failureCount
-		require.InDelta(t, 16<<20/(13*placement.BlockSize), runningCount, 1)
-		resume()
-		reader.Close()
-		require.Equal(t, runningCount, misses.successCount)
-	})
-}
-
 func TestFailureOfEachDiskReadOfPointRead(t *testing.T) {
 	r, _, _ := createRunFiles(t)
 	request := createBlockRead(12)

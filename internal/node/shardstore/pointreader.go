@@ -8,7 +8,7 @@ import (
 )
 
 // maxRunningPointReadSize bounds the memory of the reads that one PointReader has given to the disk, which may be stalled.
-const maxRunningPointReadSize = 16 << 20
+const maxRunningPointReadSize = 4 << 20
 
 // PointReceiver receives the result of a point read.
 type PointReceiver interface {
@@ -33,11 +33,14 @@ func (s *Store) OpenPointReader(notify func()) *PointReader {
 	return &PointReader{store: s, queue: s.fileSystem.OpenReadQueue(notify)}
 }
 
+// IsFull reports whether further calls of StartRead should wait for Poll.
+func (p *PointReader) IsFull() bool { return p.runningSize >= maxRunningPointReadSize }
+
 // StartRead reads a range or a list of blocks. It calls receiver at once if it needs no disk read, and else leaves that to Poll.
 func (p *PointReader) StartRead(request *wire.ReadBlocks, receiver PointReceiver) {
 	r := p.store.pointReads.Get().(*pointRead)
 	r.receiver = receiver
-	isValid := p.runningSize < maxRunningPointReadSize && r.resolveRequest(request)
+	isValid := r.resolveRequest(request)
 	if isValid && p.mayWait {
 		p.store.preparePointFiles(r.shard, r.spans)
 	}
