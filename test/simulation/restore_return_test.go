@@ -323,7 +323,9 @@ func TestReadTransactionIgnoresAProcessThatMissedARestore(t *testing.T) {
 		s.commitSecondBlock(other, 'a')
 		restoreServers, unblock := s.copyServersWithoutE(), s.blockCheckpoints()
 		owner := s.requireOpen(other, survivorDatabaseName)
+		unblockAppends := s.blockMessages(selectTypes("AB", &wire.Append{})) // E must have the reader's last record.
 		s.commitValues(owner, "0123456789")
+		unblockAppends()
 		reader, err := survivor.volumes.OpenReader(s.ctx, survivorDatabaseName)
 		s.requireSuccess("open a reader", err)
 		defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
