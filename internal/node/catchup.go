@@ -39,7 +39,7 @@ func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) err
 
 // finishCatchUp makes the node a voter, once it has all that the group has acknowledged before generation.
 func (n *Node) finishCatchUp(clusterMap *placement.Map, index placement.GroupIndex, generation uint64, knowsLeases bool) error {
-	if err := n.beginIncarnation(generation); err != nil {
+	if err := n.disk.BeginIncarnation(n.clusterMap.Load(), generation); err != nil {
 		return err
 	}
 	sequence, err := n.setCatchUpGeneration(index, generation)

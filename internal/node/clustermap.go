@@ -42,12 +42,12 @@ func (n *Node) handleMonitorUpdate(reply *wire.MapUpdate) (err error) {
 	case reply.Update.Layout == placement.Layout{}:
 		reply.Update = placement.Update{} // The leader is too busy to send one.
 	default:
-		err = n.history.FollowMonitors(reply.Update.GetHistory())
+		err = n.disk.FollowMonitors(reply.Update.GetHistory())
 	}
 	if err != nil {
 		return err
 	}
-	n.history.SetKey(reply.HistoryKey)
+	n.disk.SetKey(reply.HistoryKey)
 	// The check of the disk precedes the map that registers this process.
 	n.handleDiskRecords(reply.Disks)
 	if err := n.installMap(&reply.Update); err != nil || n.isInitialized.Load() {
@@ -61,7 +61,7 @@ func (n *Node) installFirstMap(reply *wire.MapUpdate) error {
 	if err != nil || clusterMap == nil {
 		return fmt.Errorf("first cluster map, version %d: %w", reply.Update.Version, err)
 	}
-	if err := n.history.Join(&clusterMap.History); err != nil {
+	if err := n.disk.Join(&clusterMap.History); err != nil {
 		return err
 	}
 	n.handleDiskRecords(reply.Disks)
@@ -72,12 +72,12 @@ func (n *Node) installFirstMap(reply *wire.MapUpdate) error {
 		return err
 	}
 	if self := clusterMap.GetNode(n.options.ID); self != nil {
-		n.extendWatermark(self)
+		n.disk.ExtendWatermark(self)
 	}
 	n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
 	recovered := n.startShardRecovery()
+	n.disk.StartChecks(n.shards)
 	n.clusterMap.Store(clusterMap)
-	n.checkDiskAgainstWatermarks()
 	n.startTask(func() { n.runRepairs(recovered) })
 	n.startTask(n.loadHints)
 	n.startTask(n.runAntiEntropy)
@@ -97,7 +97,7 @@ func (n *Node) initializeDisk() error {
 	var sequence wal.Sequence
 	for _, row := range clusterMap.Groups {
 		if member, _ := row.FindMember(self.ID); !self.IsInitialized && member.Joined == placement.InitialVersion {
-			n.history.AllowWrites()
+			n.disk.AllowWrites()
 			var err error
 			if sequence, err = n.setCatchUpGeneration(row.Index, placement.InitialVersion); err != nil {
 				return err
@@ -114,7 +114,7 @@ func (n *Node) initializeDisk() error {
 
 // installMap advances the cluster map, which must not be nil.
 func (n *Node) installMap(update *placement.Update) error {
-	if err := n.history.AdoptHistory(update.GetHistory()); err != nil || update.Version <= n.clusterMap.Load().Version {
+	if err := n.disk.AdoptHistory(update.GetHistory()); err != nil || update.Version <= n.clusterMap.Load().Version {
 		return err
 	}
 	n.mutex.Lock()
@@ -130,8 +130,7 @@ func (n *Node) installMap(update *placement.Update) error {
 	}
 	n.clusterMap.Store(clusterMap)
 	if self != nil && self.BootID == n.bootID && !n.isRegistered.Load() {
-		n.beginWatermark(self)
-		n.history.AllowWrites()
+		n.disk.RecordRegistration(self)
 		n.isRegistered.Store(true)
 	}
 	channels.Notify(n.mapChanged)

@@ -36,7 +36,7 @@ func (t *flushTrigger) FinishNotify() { channels.Notify(t.heartbeatRequest) }
 
 // addDiskReport completes heartbeat with the disk positions, and makes trigger wait for the first flush that they omit.
 func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
-	heartbeat.Disks = n.witness.getRecords()
+	heartbeat.Disks = n.disk.Witness.GetRecords()
 	if n.clusterMap.Load() == nil {
 		return
 	}
@@ -46,8 +46,8 @@ func (n *Node) addDiskReport(heartbeat *wire.Heartbeat, trigger *flushTrigger) {
 		commitLog.AddFlushWaiter(trigger)
 	}
 	// The first reply arrived before the shard log was open.
-	n.checkDisk(wire.DiskPosition{})
-	heartbeat.Disks, heartbeat.HasOldDisk = append(heartbeat.Disks, n.getDiskRecord()), n.diskCheck.isOld.Load()
+	n.disk.CheckPosition(wire.DiskPosition{})
+	heartbeat.Disks, heartbeat.HasOldDisk = append(heartbeat.Disks, n.disk.GetRecord()), n.disk.IsOld()
 }
 
 // notifyWitnesses sends the disk's position directly, for as long as no monitor passes it on.
@@ -57,7 +57,7 @@ func (n *Node) notifyWitnesses() {
 	if clusterMap == nil {
 		return
 	}
-	request := &wire.Heartbeat{Report: wire.NodeReport{Node: n.options.ID, BootID: n.bootID}, Disks: wire.DiskRecords{n.getDiskRecord()}}
+	request := &wire.Heartbeat{Report: wire.NodeReport{Node: n.options.ID, BootID: n.bootID}, Disks: wire.DiskRecords{n.disk.GetRecord()}}
 	for _, id := range clusterMap.ListWitnesses(n.options.ID) {
 		if row := clusterMap.GetNode(id); row.IsInitialized {
 			n.options.Network.Send(transport.GetNodeEndpoint(row), transport.ClassControl, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
@@ -74,8 +74,8 @@ func (n *Node) handleDiskRecords(records wire.DiskRecords) {
 	if len(records) == 0 {
 		return
 	}
-	n.checkDisk(records[0].Position)
+	n.disk.CheckPosition(records[0].Position)
 	if n.clusterMap.Load() != nil {
-		n.witness.assignRecords(records[1:])
+		n.disk.Witness.AssignRecords(records[1:])
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -102,8 +103,8 @@ func (n *Node) checkSource(index placement.GroupIndex) error {
 	if n.locks.GetCatchUpGeneration(index) < members[selfIndex].Joined {
 		return fmt.Errorf("%w: group %d", wire.StatusBlank, index)
 	}
-	if n.hasOldCopy(clusterMap, index) {
-		return fmt.Errorf("%w: group %d: %w", wire.StatusBlank, index, errOldDisk)
+	if n.disk.HasOldCopy(clusterMap, index) {
+		return fmt.Errorf("%w: group %d: %w", wire.StatusBlank, index, diskhistory.ErrOldDisk)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		return
 	}
 	if request, isHeartbeat := request.(*wire.Heartbeat); isHeartbeat {
-		n.witness.raisePosition(peer.Node, request.Disks)
+		n.disk.Witness.RaisePosition(peer.Node, request.Disks)
 		c.queueReply(nil, nil)
 		return
 	}

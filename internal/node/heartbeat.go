@@ -134,7 +134,7 @@ func (n *Node) awaitHeartbeat(outcome <-chan error) error {
 func (n *Node) handleMonitorUpdates(updates <-chan heartbeatReply) bool {
 	for len(updates) > 0 {
 		reply := <-updates
-		if !n.history.ReleasePosition(reply.sendTime) {
+		if !n.disk.ReleasePosition(reply.sendTime) {
 			continue
 		}
 		// The monitors refuse the next heartbeat of a node that conflicts with them.

@@ -19,14 +19,14 @@ var (
 var _ transport.HistoryHandler = (*Node)(nil)
 
 // GetHistory implements transport.HistoryHandler.
-func (n *Node) GetHistory() *placement.History { return n.history.GetHistory() }
+func (n *Node) GetHistory() *placement.History { return n.disk.GetHistory() }
 
 // AdmitRequest implements transport.HistoryHandler. A peer of another history gets only the map and the report, with which it can choose one.
 func (n *Node) AdmitRequest(peer *transport.Peer, history *placement.History, request wire.Message) (err error) {
 	if peer.Role.IsServer() {
-		err = n.history.AdoptHistory(history)
+		err = n.disk.AdoptHistory(history)
 	} else {
-		err = n.history.AdoptClientHistory(history)
+		err = n.disk.AdoptClientHistory(history)
 	}
 	if err == nil {
 		return nil

@@ -36,7 +36,7 @@ func (n *Node) checkLegacyLosses(clusterMap *placement.Map) error {
 	if n.mapBackup != nil {
 		diskLossCount = max(diskLossCount, n.mapBackup.CountLosses())
 	}
-	reportedLossCount := placement.GetRankLossCount(n.diskCheck.raiseReported(wire.DiskPosition{})[0].Incarnation)
+	reportedLossCount := placement.GetRankLossCount(n.disk.GetReportedPosition()[0].Incarnation)
 	hasMissedLoss := reportedLossCount != self.UndoneLossCount && diskLossCount < min(reportedLossCount, clusterMap.CountLosses())
 	if hasMissedLoss || incarnation > 0 && incarnation < self.MinDiskIncarnation {
 		return fmt.Errorf("%w: %s has run on a later disk since a `picket node abandon` or `accept-old-disk`; start the node on that disk, or on an empty directory",

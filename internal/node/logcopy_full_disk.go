@@ -29,7 +29,7 @@ func (c *logCopier) selectFullDiskAction(clusterMap *placement.Map) fullDiskActi
 	switch {
 	case c.copies.IsLocalBlank || n.isVoter(c.groupIndex):
 		return failCopy
-	case n.hasProvenCopy(clusterMap, c.row):
+	case n.disk.HasProvenCopy(clusterMap, c.row):
 		return skipCopy
 	default:
 		return useReserve

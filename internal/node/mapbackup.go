@@ -21,7 +21,7 @@ const mapBackupPath = "map"
 
 // readMapBackup returns nil if there is no backup. It adds the backup's history to tracker.
 func readMapBackup(fileSystem disk.FileSystem, tracker *diskhistory.Tracker) (*placement.Map, error) {
-	content, err := readFile(fileSystem, mapBackupPath, wire.MaxMessageSize)
+	content, err := disk.ReadFile(fileSystem, mapBackupPath, wire.MaxMessageSize)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -41,27 +41,27 @@ func readMapBackup(fileSystem disk.FileSystem, tracker *diskhistory.Tracker) (*p
 // createMapUpdate answers request from the current map, or else from the backup.
 func (n *Node) createMapUpdate(request *wire.GetMap) (*wire.MapUpdate, error) {
 	if request.IsStored {
-		n.history.HoldPosition()
+		n.disk.HoldPosition()
 	}
 	clusterMap, reply := cmp.Or(n.clusterMap.Load(), n.mapBackup), &wire.MapUpdate{}
-	if request.IsStored && n.history.GetState() != diskhistory.Written {
+	if request.IsStored && n.disk.GetState() < diskhistory.Written {
 		clusterMap = n.mapBackup
 	}
 	if clusterMap != nil {
 		reply.Update = clusterMap.CreateUpdate(request.Since)
 	}
 	if request.IsStored {
-		reply.Update.History = *n.history.GetDiskHistory()
+		reply.Update.History = *n.disk.GetDiskHistory()
 	} else if clusterMap == nil {
 		return nil, errNoMap
-	} else if followed := n.history.GetHistory(); request.IsFollowed && followed != nil {
+	} else if followed := n.disk.GetHistory(); request.IsFollowed && followed != nil {
 		reply.Update.History = *followed
 	}
 	return reply, nil
 }
 
 func (n *Node) runMapBackups() {
-	for n.history.AwaitFirstWrite(n.ctx) {
+	for n.disk.AwaitFirstWrite(n.ctx) {
 		select {
 		case <-n.mapBackupRequest:
 		case <-n.ctx.Done():
@@ -71,7 +71,7 @@ func (n *Node) runMapBackups() {
 			return
 		}
 		clusterMap := n.clusterMap.Load()
-		if err := replaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0)); err != nil {
+		if err := disk.ReplaceFile(n.options.FileSystem, mapBackupPath, clusterMap.EncodeUpdate(0)); err != nil {
 			n.options.Logger.Warn("cannot write the backup of the cluster map", "error", err)
 		}
 		if clock.Sleep(n.ctx, servertiming.MapBackupInterval) != nil {

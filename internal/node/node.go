@@ -17,13 +17,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
-	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/clientreports"
 	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/node/hintstore"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/latency"
@@ -51,8 +51,8 @@ type Options struct {
 	Monitors   []transport.Endpoint
 	// MonitorChanges has a buffer, and delivers each later value of Monitors. It may be nil.
 	MonitorChanges <-chan []transport.Endpoint
-	// WatermarkMemory is the memory that the node's previous process has used, if the machine still has it. It may be nil.
-	WatermarkMemory *WatermarkMemory
+	// WatermarkMemory is that of diskhistory.Options.
+	WatermarkMemory *diskhistory.WatermarkMemory
 	// Seed determines the boot ID. It must differ between processes, restarts included.
 	Seed uint64
 	// SegmentSize is the size of a log file in bytes. 0 selects the default.
@@ -81,13 +81,11 @@ type Node struct {
 	// isFirstProcess says that no earlier process of the node has voted.
 	isFirstProcess atomic.Bool
 	locks          *logstore.Store
-	history        *diskhistory.Tracker
+	disk           *diskhistory.Disk
 	counters       counters
 	recordRate     rateMeter
-	diskCheck      diskCheck
 	recovery       recoveryAttempt
 	shardWrites    shardWrites
-	witness        witness
 	// stalls is options.FileSystem.
 	stalls *disk.StallDetector
 	// isDiskSlow is set during awaitFastWrite.
@@ -111,11 +109,6 @@ type Node struct {
 	// mapBackup is the map that the disk held at the start, or nil.
 	mapBackup        *placement.Map
 	mapBackupRequest chan struct{}
-
-	// storedWatermark is the one that the disk held at the start.
-	storedWatermark catchup.Watermark
-	// hasWatermark is set once this process has written options.WatermarkMemory.
-	hasWatermark atomic.Bool
 
 	// isInitialized is wire.NodeReport.IsInitialized.
 	isInitialized atomic.Bool
@@ -147,32 +140,30 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no monitor is configured")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.WatermarkMemory = cmp.Or(options.WatermarkMemory, new(WatermarkMemory))
 	stalls := &disk.StallDetector{FileSystem: options.FileSystem}
 	options.FileSystem = stalls
-	if err := claimDisk(options.FileSystem, identity{diskFormatVersion, options.ClusterID, options.ID}, options.Logger); err != nil {
-		return nil, err
-	}
 	bootID := rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1
-	history, err := diskhistory.OpenTracker(options.FileSystem, bootID)
+	heartbeatRequest := make(chan struct{}, 1)
+	dataDisk, err := diskhistory.Open(options.FileSystem, diskhistory.Options{
+		ClusterID: options.ClusterID, NodeID: options.ID, BootID: bootID, WatermarkMemory: options.WatermarkMemory,
+		Logger: options.Logger, OnOldDisk: func() { channels.Notify(heartbeatRequest) },
+	})
 	if err != nil {
 		return nil, err
 	}
-	options.Network = transport.BindHistory(options.Network, history)
+	options.Network = transport.BindHistory(options.Network, dataDisk)
 	locks, err := logstore.Open(options.FileSystem, "locks", logstore.Options{
 		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval,
-		BeginWrite: history.BeginWrite,
+		BeginWrite: dataDisk.BeginWrite,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the lock store: %w", err)
 	}
 	n := &Node{
-		options: options, locks: locks, history: history, stalls: stalls, startTime: time.Now(),
+		options: options, locks: locks, disk: dataDisk, stalls: stalls, startTime: time.Now(),
 		bootID:           bootID,
-		diskCheck:        diskCheck{incarnationLock: make(chan struct{}, 1)},
-		witness:          witness{saveRequest: make(chan struct{}, 1)},
 		mapBackupRequest: make(chan struct{}, 1),
-		heartbeatRequest: make(chan struct{}, 1),
+		heartbeatRequest: heartbeatRequest,
 		mapChanged:       make(chan struct{}, 1),
 		copySlots:        make(chan struct{}, copyConcurrency),
 		emptyCopySlots:   make(chan struct{}, emptyCopyConcurrency),
@@ -182,26 +173,17 @@ func Start(options Options) (*Node, error) {
 		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),
 		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),
 	}
-	history.UseCommitLog(locks.StoreHistory)
-	if logged := locks.GetHistory(); logged != nil {
-		history.AddStoredHistory(logged)
-	}
-	if n.mapBackup, err = readMapBackup(options.FileSystem, history); err != nil {
+	dataDisk.SetLockStore(locks)
+	if n.mapBackup, err = readMapBackup(options.FileSystem, dataDisk.Tracker); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)
-	}
-	if n.witness.records, err = readWitnessFile(options.FileSystem); err != nil {
-		options.Logger.Warn("ignoring the stored disk positions of other nodes", "error", err)
-	}
-	if n.storedWatermark, err = readWatermarkFile(options.FileSystem); err != nil {
-		options.Logger.Warn("ignoring the stored watermark", "error", err)
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.admission.MaxWait, n.admission.StartGoroutine = servertiming.MaxAdmissionWait, n.startTask
 	n.startTask(n.runHeartbeats)
 	n.startTask(n.runMaintenance)
-	n.startTask(func() { history.RunStores(n.ctx, options.Logger) })
+	n.startTask(func() { dataDisk.RunStores(n.ctx, options.Logger) })
 	n.startTask(n.runMapBackups)
-	n.startTask(n.runWitnessSaves)
+	n.startTask(func() { dataDisk.RunWitnessSaves(n.ctx) })
 	return n, nil
 }
 
@@ -211,10 +193,10 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions.Layout, shardOptions.SegmentSize, shardOptions.ErasureInterval = layout, n.options.SegmentSize, n.options.ErasureInterval
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
 	shardOptions.GetCommitLogSize = n.locks.GetLiveSize
-	if n.shards, err = shardstore.New(n.history.GuardWrites(), shardDirectory, shardOptions); err != nil {
+	if n.shards, err = shardstore.New(n.disk.GuardWrites(), shardDirectory, shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}
-	n.hints = hintstore.New(n.history.GuardWrites(), layout)
+	n.hints = hintstore.New(n.disk.GuardWrites(), layout)
 	n.repairer = n.createRepairer(layout)
 	n.groups = make([]group, layout.GroupCount)
 	return nil
@@ -228,7 +210,7 @@ func (n *Node) Close() error {
 	n.tasks.Wait()
 	err := n.locks.Close()
 	if err == nil {
-		n.saveWatermark()
+		n.disk.SaveWatermark()
 	}
 	if n.shards != nil {
 		err = errors.Join(err, n.shards.Close(), n.hints.Close())

@@ -108,7 +108,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	row := n.clusterMap.Load().Groups[request.Group]
 	list.Generation, list.Floors = row.Generation, n.locks.GetFloors(request.Group)
 	if peer.Role == transport.RoleNode {
-		list.Disks, list.WasVoter = n.getDiskEvidence(), g.WasVoter(row, n.options.ID)
+		list.Disks, list.WasVoter = n.disk.GetEvidence(), g.WasVoter(row, n.options.ID)
 	}
 	now := n.options.Clock()
 	list.RemainingUnknownLease = g.GetRemainingUnknownLease(now)

@@ -100,7 +100,7 @@ func (n *Node) requestMerge(row *placement.Group, request *wire.MergeLogs) error
 func (n *Node) planMergeLocked(clusterMap *placement.Map, row *placement.Group) func() error {
 	g := &n.groups[row.Index]
 	switch merge := g.merge; {
-	case merge == nil || merge.isFinished || merge.generation < n.getOldDisk(clusterMap).Version:
+	case merge == nil || merge.isFinished || merge.generation < n.disk.GetOldDisk(clusterMap).Version:
 	case merge.isStored && merge.generation == row.RecoveredGeneration:
 		generation := max(merge.generation, g.CatchUpGeneration)
 		return func() error {
@@ -202,5 +202,5 @@ func (n *Node) storeRequirements(request *wire.StoreRequirements) error {
 	if err := n.flushCommitLog(); err != nil || request.RecoveryID == 0 {
 		return err
 	}
-	return n.history.StoreRecoveryID(request.RecoveryID)
+	return n.disk.StoreRecoveryID(request.RecoveryID)
 }

@@ -3,10 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
@@ -17,10 +15,8 @@ import (
 var ErrReplaced = errors.New("the monitors have replaced this process")
 
 // awaitsPredecessor reports whether the process of self may be running, and has had no time to show that to the monitors.
-// A process that a watermark names has ended, because it has released the memory or written the file.
 func (n *Node) awaitsPredecessor(self *placement.Node) bool {
-	namesPredecessor := func(watermark catchup.Watermark) bool { return watermark.NamesProcess(self.BootID) }
-	return self.IsUp && time.Since(n.startTime) < servertiming.SecondProcessDelay && !slices.ContainsFunc(n.listWatermarks(), namesPredecessor)
+	return self.IsUp && time.Since(n.startTime) < servertiming.SecondProcessDelay && !n.disk.HasProcessEnded(self.BootID)
 }
 
 // prepareRegistration must succeed before the node installs a map with the row self, which may be nil.
@@ -30,11 +26,11 @@ func (n *Node) prepareRegistration(self *placement.Node) error {
 	switch {
 	case self == nil:
 	case n.isRegistered.Load():
-		if self.GetRegistration() != n.options.WatermarkMemory.getWatermark().Registration {
+		if self.GetRegistration() != n.disk.GetRegistration() {
 			return fmt.Errorf("%w: map version %d has registered process %016x as %s, at %s", ErrReplaced, self.BootVersion, self.BootID, self.ID.GetName(), self.Address)
 		}
 	case self.BootID != n.bootID:
-		n.extendWatermark(self)
+		n.disk.ExtendWatermark(self)
 		channels.Notify(n.heartbeatRequest)
 	}
 	return nil

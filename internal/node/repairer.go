@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ func (n *Node) createRepairer(layout placement.Layout) *repair.Repairer {
 		}
 	}
 	options.IsServingCommits = func() bool { return n.locks.GetFlushLatency() > 0 }
-	options.ScrubPosition, _ = readFile(n.options.FileSystem, scrubPositionPath, maxScrubPositionSize) // Without it a new pass starts.
-	options.SaveScrubPosition = func(content []byte) error { return replaceFile(n.options.FileSystem, scrubPositionPath, content) }
+	options.ScrubPosition, _ = disk.ReadFile(n.options.FileSystem, scrubPositionPath, maxScrubPositionSize) // Without it a new pass starts.
+	options.SaveScrubPosition = func(content []byte) error { return disk.ReplaceFile(n.options.FileSystem, scrubPositionPath, content) }
 	return repair.New(options)
 }

@@ -56,7 +56,7 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	report := wire.NodeReport{
 		Node: n.options.ID, BootID: n.bootID, MapVersion: cmp.Or(clusterMap, n.mapBackup).GetVersion(), Uptime: time.Since(n.startTime),
 		IsInitialized: n.isInitialized.Load(), FlushLatency: n.locks.GetFlushLatency(),
-		MaxClusterVersion: placement.LatestClusterVersion, RecoveryID: n.history.GetRecoveryID(), Position: n.history.GetDiskHistory().GetPosition(),
+		MaxClusterVersion: placement.LatestClusterVersion, RecoveryID: n.disk.GetRecoveryID(), Position: n.disk.GetDiskHistory().GetPosition(),
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "received_requests", Value: n.counters.receivedRequests.Load()},
 			wire.Counter{Name: "dropped_requests", Value: n.counters.droppedRequests.Load()},
@@ -104,7 +104,7 @@ func (n *Node) reportGroups(clusterMap *placement.Map) []wire.GroupReport {
 			report.CatchUpGeneration = g.CatchUpGeneration
 		}
 		g.mutex.Unlock()
-		if len(report.AwaitedNodes) > 0 && (n.locks.GetCatchUpGeneration(index) == 0 || n.hasOldCopy(clusterMap, index)) {
+		if len(report.AwaitedNodes) > 0 && (n.locks.GetCatchUpGeneration(index) == 0 || n.disk.HasOldCopy(clusterMap, index)) {
 			report.AwaitedNodes = append(slices.Clone(report.AwaitedNodes), n.options.ID)
 		}
 		isChanging := row.ChangeGeneration != 0 || row.Leaving != 0

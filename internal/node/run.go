@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -90,7 +91,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 			n.shards.SetReadCacheSize(int64(current.ReadCacheMiB * (1 << 20)))
 		}
 	})
-	memory, unmapMemory, err := mapWatermarkMemory(sharedMemoryDirectory, configuration.DataDirectory, identity{diskFormatVersion, clusterID, options.ID})
+	memory, unmapMemory, err := diskhistory.OpenWatermarkMemory(configuration.DataDirectory, clusterID, options.ID)
 	if err != nil {
 		logger.Warn("no watermark in memory: after a crash, this node cannot prove that its disk is complete", "error", err)
 	} else {

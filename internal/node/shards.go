@@ -56,7 +56,7 @@ func (n *Node) runRepairs(recovered <-chan struct{}) {
 	case <-n.ctx.Done():
 		return
 	}
-	if err := n.beginShardLogIncarnation(); err != nil {
+	if err := n.disk.BeginShardLogIncarnation(); err != nil {
 		n.options.OnFatalError(err)
 		return
 	}

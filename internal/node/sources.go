@@ -18,7 +18,7 @@ import (
 func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks, awaitsAll bool) (sources []fanout.Response, isResuming bool, err error) {
 	row := clusterMap.Groups[request.Group]
 	quorum := catchup.Quorum{Map: clusterMap, Row: row, Self: n.options.ID, HasOwnCopy: func() bool {
-		return n.locks.GetCatchUpGeneration(row.Index) > 0 && !n.hasOldCopy(clusterMap, row.Index)
+		return n.locks.GetCatchUpGeneration(row.Index) > 0 && !n.disk.HasOldCopy(clusterMap, row.Index)
 	}}
 	g := &n.groups[row.Index]
 	g.mutex.Lock()
@@ -28,7 +28,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	collector := n.listRemoteLocks(clusterMap, request, candidates)
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
-	quorum.HasProvenCopy = !n.isVoter(row.Index) && n.hasProvenCopy(clusterMap, row)
+	quorum.HasProvenCopy = !n.isVoter(row.Index) && n.disk.HasProvenCopy(clusterMap, row)
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
 		n.excludeOldSources(collector)

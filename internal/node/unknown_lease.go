@@ -13,7 +13,7 @@ import (
 // With enough voters, or with one and a proven disk, the node only inherits what they still assume.
 func (n *Node) assumeUnknownLeases(clusterMap *placement.Map, row *placement.Group, sources []fanout.Response) {
 	var remaining time.Duration
-	knowsLocks := countMissingVoters(row, sources) == 0 || len(selectVoters(sources)) > 0 && n.hasProvenCopy(clusterMap, row)
+	knowsLocks := countMissingVoters(row, sources) == 0 || len(selectVoters(sources)) > 0 && n.disk.HasProvenCopy(clusterMap, row)
 	if !knowsLocks && !n.isFirstProcess.Load() {
 		remaining = clusterMap.LeaseDuration - time.Since(n.startTime)
 	}

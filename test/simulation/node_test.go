@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node"
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
@@ -36,7 +37,7 @@ type nodeHost struct {
 	random generator
 	disk   *memdisk.FileSystem
 	// memory outlives a process, but not a power loss.
-	memory *node.WatermarkMemory
+	memory *diskhistory.WatermarkMemory
 	// process is nil while the node is stopped, and node also while it starts.
 	process *process
 	node    *node.Node
@@ -58,7 +59,7 @@ type nodeHost struct {
 
 func newNodeHost(c *cluster, id placement.NodeID, random generator) *nodeHost {
 	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random, diskVersion: 1}
-	h.disk, h.memory = h.createDisk(), new(node.WatermarkMemory)
+	h.disk, h.memory = h.createDisk(), new(diskhistory.WatermarkMemory)
 	return h
 }
 
@@ -172,7 +173,7 @@ func (h *nodeHost) killProcess() { h.stopProcess((*memdisk.FileSystem).Kill) }
 
 func (h *nodeHost) cutPower() {
 	h.stopProcess(func(previous *memdisk.FileSystem) *memdisk.FileSystem {
-		h.memory = new(node.WatermarkMemory)
+		h.memory = new(diskhistory.WatermarkMemory)
 		return previous.Crash()
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/node"
+	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -28,7 +29,7 @@ func (h *nodeHost) detachProcess() detachedNode {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	detached := detachedNode{h.process, h.node, bootID}
-	h.process, h.node, h.disk, h.memory, h.damageTime = nil, nil, h.createDisk(), new(node.WatermarkMemory), time.Now()
+	h.process, h.node, h.disk, h.memory, h.damageTime = nil, nil, h.createDisk(), new(diskhistory.WatermarkMemory), time.Now()
 	h.diskVersion++
 	return detached
 }
@@ -244,7 +245,7 @@ func listRegistrationMutations() []mutation {
 			Path: "internal/node/clustermap.go", Function: "getRegisteredMap", Statement: "return n.clusterMap.Load()",
 		}, "TestRuleUnregisteredProcessRefusesByItself", "listing of an unregistered process"},
 		{"successors of a watermark", harness.Patch{
-			Path: "internal/node/watermark.go", Function: "extendWatermark", Statement: "return",
+			Path: "internal/node/diskhistory/watermark.go", Function: "ExtendWatermark", Statement: "return",
 		}, "TestPromiseCrashLoopKeepsWatermark", "cluster is unavailable"},
 	}
 }

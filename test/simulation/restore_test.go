@@ -133,7 +133,7 @@ func listRestoreMutations() []mutation {
 			Path: "internal/node/diskreport.go", Function: "notifyWitnesses", Statement: "return",
 		}, "TestPromiseWitnessesLearnPositionsWithoutMonitors", "open on ABCDE"},
 		{"comparison of a disk with its watermark", harness.Patch{
-			Path: "internal/node/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
+			Path: "internal/node/diskhistory/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
 		}, "TestPromiseWatermarksExposeRestoredDisks", "open on ABCDE"},
 		{"search for the owner's last commit", harness.Patch{
 			Path: "internal/client/lease/history.go", Function: "verifyLastCommit", Statement: "return nil",

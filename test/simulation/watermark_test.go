@@ -308,11 +308,11 @@ func listWatermarkMutations() []mutation {
 		}, "TestRuleWatermarkBeyondTheDiskProvesNothing", "first version"},
 		// The failure follows that of the open on ABC, so the position check alone keeps C from voting.
 		{"recognition of a disk behind its watermark", harness.Patch{
-			Path: "internal/node/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
+			Path: "internal/node/diskhistory/watermark.go", Function: "checkDiskAgainstWatermarks", Statement: "return",
 		}, "TestRuleUnprovenDiskDoesNotResume", "have found the disk of C old"},
 		{"position of a watermark, which both of those rules read", harness.Patch{
-			Path: "internal/node/watermark.go", Function: "listWatermarks",
-			Statement: "w := n.options.WatermarkMemory.getWatermark(); w.Position = wire.DiskPosition{}; return []catchup.Watermark{w}",
+			Path: "internal/node/diskhistory/watermark.go", Function: "listWatermarks",
+			Statement: "w := d.options.WatermarkMemory.getWatermark(); w.Position = wire.DiskPosition{}; return []catchup.Watermark{w}",
 		}, "TestRuleUnprovenDiskDoesNotResume", lostCommits},
 		{"process check of a watermark", harness.Patch{
 			Path: path, Function: "describesPredecessor", Statement: "return w.Registration.BootVersion != 0",

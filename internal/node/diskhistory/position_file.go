@@ -70,7 +70,7 @@ func OpenTracker(fileSystem disk.FileSystem, randomID uint64) (*Tracker, error) 
 			stored, t.fileName = position, name
 		}
 	}
-	if t.stored.Store(stored); t.fileName == "" && slices.ContainsFunc(names, IsNodeData) {
+	if t.stored.Store(stored); t.fileName == "" && slices.ContainsFunc(names, isNodeData) {
 		stored.history.Tick = placement.InitialVersion // An earlier release has written the directory, on timeline 0.
 	} else if t.fileName == "" {
 		stored.recoveryID = randomID
@@ -178,7 +178,7 @@ func (t *Tracker) RunStores(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// IsNodeData reports whether name is that of a store or a file that a node creates.
-func IsNodeData(name string) bool {
+// isNodeData reports whether name is that of a store or a file that a node creates.
+func isNodeData(name string) bool {
 	return slices.Contains([]string{"locks", "shards", "hints", "map", "witness", "watermark"}, name)
 }

@@ -1,4 +1,4 @@
-// Package diskhistory decides whether the content of a storage node's data directory is of the monitors' history; see Tracker.
+// Package diskhistory decides what a storage node's data directory may be trusted with; see Disk and State.
 package diskhistory
 
 import (
@@ -27,7 +27,7 @@ var (
 
 // State is the relation of a process and its disk to the monitors' history. It only ever advances:
 //
-//	Unverified --Join--> Joined --AllowWrites--> Writable --first write--> Written
+//	Unverified --Join--> Joined --AllowWrites--> Writable --first write--> Written --Disk.BeginIncarnation--> Voting
 type State uint32
 
 const (
@@ -40,6 +40,8 @@ const (
 	Writable
 	// Written has stored its position no later than each write, and stores every later position too.
 	Written
+	// Voting has logs whose positions follow its flushes. Until then they are frozen, so that new writes cannot hide that the disk is old.
+	Voting
 )
 
 // Tracker is the state machine of State, and the transport.HistoryKeeper of a node. It is safe for concurrent use.
@@ -78,7 +80,7 @@ func (t *Tracker) GetHistory() *placement.History { return t.current.Load() }
 
 // GetDiskHistory returns the history on which the disk's content depends. Its position decides the node's registration.
 func (t *Tracker) GetDiskHistory() *placement.History {
-	if t.GetState() == Written {
+	if t.GetState() >= Written {
 		return t.current.Load()
 	}
 	return &t.initial
@@ -154,7 +156,7 @@ func (t *Tracker) adoptHistory(other *placement.History, needsSignature bool) er
 // FollowMonitors is AdoptHistory for the answer to a heartbeat. Its errors are those of Join, and ErrHistoryChanged.
 func (t *Tracker) FollowMonitors(history *placement.History) error {
 	err := t.AdoptHistory(history)
-	if errors.Is(err, placement.ErrHistoryConflict) && t.GetState() != Written {
+	if errors.Is(err, placement.ErrHistoryConflict) && t.GetState() < Written {
 		return fmt.Errorf("%w: they are at position %v", ErrHistoryChanged, history.GetPosition())
 	}
 	return err
@@ -189,6 +191,13 @@ func (t *Tracker) AllowWrites() {
 	if !t.state.CompareAndSwap(uint32(Joined), uint32(Writable)) && t.GetState() == Unverified {
 		panic("diskhistory: AllowWrites before Join")
 	}
+}
+
+func (t *Tracker) beginVoting() {
+	if t.BeginWrite() == nil {
+		panic("diskhistory: a vote before AllowWrites")
+	}
+	t.state.Store(uint32(Voting))
 }
 
 // BeginWrite returns the history that must be durable no later than the caller's write, or nil before AllowWrites. It does no I/O.

@@ -1,4 +1,4 @@
-package node
+package diskhistory
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
@@ -24,7 +25,7 @@ func TestRestartMakesTheEntriesOfAnInterruptedStartDurable(t *testing.T) {
 		require.ErrorIs(t, claimDisk(fileSystem, expected, logger), syscall.EIO)
 		fileSystem.SetFaultHook(nil)
 		require.NoError(t, claimDisk(fileSystem, expected, logger))
-		_, err := readFile(fileSystem.Crash(), identityPath, maxIdentitySize)
+		_, err := disk.ReadFile(fileSystem.Crash(), identityPath, maxIdentitySize)
 		require.NoError(t, err, "seed %d", seed)
 	}
 }

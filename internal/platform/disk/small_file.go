@@ -1,15 +1,13 @@
-package node
+package disk
 
 import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
 
-// readFile returns up to maxSize bytes of a file in the data directory.
-func readFile(fileSystem disk.FileSystem, path string, maxSize int64) ([]byte, error) {
+// ReadFile returns up to maxSize bytes of a file.
+func ReadFile(fileSystem FileSystem, path string, maxSize int64) ([]byte, error) {
 	file, err := fileSystem.OpenFile(path, 0)
 	if err != nil {
 		return nil, err
@@ -21,10 +19,10 @@ func readFile(fileSystem disk.FileSystem, path string, maxSize int64) ([]byte, e
 	return content, nil
 }
 
-// replaceFile writes a file in the root of the data directory, atomically and durably.
-func replaceFile(fileSystem disk.FileSystem, path string, content []byte) error {
+// ReplaceFile writes a file in the root of fileSystem, atomically and durably.
+func ReplaceFile(fileSystem FileSystem, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := fileSystem.OpenFile(temporaryPath, disk.OpenCreate)
+	file, err := fileSystem.OpenFile(temporaryPath, OpenCreate)
 	if err != nil {
 		return err
 	}

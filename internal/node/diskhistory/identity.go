@@ -1,4 +1,4 @@
-package node
+package diskhistory
 
 import (
 	"encoding/json"
@@ -11,7 +11,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -20,7 +19,7 @@ import (
 const (
 	diskFormatVersion = 1
 	identityPath      = "identity.json"
-	markerPrefix      = "identity-"
+	identityPrefix    = "identity-"
 	maxIdentitySize   = 4096
 )
 
@@ -43,7 +42,7 @@ func (i identity) computeChecksum() uint64 {
 
 // getMarkerName returns the name of an empty directory that repeats i. No damage to a file's content changes it.
 func (i identity) getMarkerName() string {
-	return fmt.Sprintf("%s%s-%d", markerPrefix, i.ClusterID, i.NodeID)
+	return fmt.Sprintf("%s%s-%d", identityPrefix, i.ClusterID, i.NodeID)
 }
 
 // claimDisk refuses a disk that may hold the data of anything but expected, and records expected on it.
@@ -60,10 +59,10 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 	if actual != nil && *actual != expected {
 		return fmt.Errorf("the data directory's %s says %+v, expected %+v", identityPath, *actual, expected)
 	}
-	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, markerPrefix) && name != markerName }); index >= 0 {
+	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, identityPrefix) && name != markerName }); index >= 0 {
 		return fmt.Errorf("the data directory belongs to another node or cluster: it has the entry %s, expected %s", names[index], markerName)
 	}
-	switch dataIndex := slices.IndexFunc(names, diskhistory.IsNodeData); {
+	switch dataIndex := slices.IndexFunc(names, isNodeData); {
 	case actual != nil:
 		// A directory of an earlier release has no marker, and must also open on a full disk.
 		if err := fileSystem.CreateDirectory(markerName); err != nil && !durable.IsDiskFullError(err) {
@@ -87,7 +86,7 @@ func claimDisk(fileSystem disk.FileSystem, expected identity, logger *slog.Logge
 
 // readIdentity returns nil if the file is missing or damaged.
 func readIdentity(fileSystem disk.FileSystem) (*identity, error) {
-	content, err := readFile(fileSystem, identityPath, maxIdentitySize)
+	content, err := disk.ReadFile(fileSystem, identityPath, maxIdentitySize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -103,5 +102,5 @@ func writeIdentity(fileSystem disk.FileSystem, value identity) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(fileSystem, identityPath, append(content, '\n'))
+	return disk.ReplaceFile(fileSystem, identityPath, append(content, '\n'))
 }

@@ -1,4 +1,4 @@
-package node
+package diskhistory
 
 import (
 	"errors"
@@ -14,6 +14,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // A file in sharedMemoryDirectory has a WatermarkMemory and then the absolute path of its data directory.
@@ -23,8 +25,12 @@ const (
 	watermarkMemorySize   = int64(unsafe.Sizeof(WatermarkMemory{}))
 )
 
-// mapWatermarkMemory returns the memory that the successive processes of owner in dataDirectory share, through a
-// file in memoryDirectory. The caller calls unmap after it has closed the node.
+// OpenWatermarkMemory returns the memory that the successive processes of one node in dataDirectory share.
+// The caller calls unmap after it has closed the node.
+func OpenWatermarkMemory(dataDirectory, clusterID string, nodeID placement.NodeID) (memory *WatermarkMemory, unmap func() error, err error) {
+	return mapWatermarkMemory(sharedMemoryDirectory, dataDirectory, identity{diskFormatVersion, clusterID, nodeID})
+}
+
 func mapWatermarkMemory(memoryDirectory, dataDirectory string, owner identity) (memory *WatermarkMemory, unmap func() error, err error) {
 	if dataDirectory, err = filepath.Abs(dataDirectory); err != nil {
 		return nil, nil, err

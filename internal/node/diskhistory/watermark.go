@@ -1,4 +1,4 @@
-package node
+package diskhistory
 
 import (
 	"bytes"
@@ -65,60 +65,72 @@ func (m *WatermarkMemory) setWatermark(watermark catchup.Watermark) {
 }
 
 // listWatermarks returns those in the memory and on the disk.
-func (n *Node) listWatermarks() []catchup.Watermark {
-	return []catchup.Watermark{n.options.WatermarkMemory.getWatermark(), n.storedWatermark}
+func (d *Disk) listWatermarks() []catchup.Watermark {
+	return []catchup.Watermark{d.options.WatermarkMemory.getWatermark(), d.storedWatermark}
+}
+
+// HasProcessEnded reports whether a watermark names the process bootID. That process has released the memory or written the file.
+func (d *Disk) HasProcessEnded(bootID uint64) bool {
+	return slices.ContainsFunc(d.listWatermarks(), func(watermark catchup.Watermark) bool { return watermark.NamesProcess(bootID) })
+}
+
+// GetRegistration returns the one that RecordRegistration has taken.
+func (d *Disk) GetRegistration() placement.Registration {
+	return d.options.WatermarkMemory.getWatermark().Registration
 }
 
 // hasStoredCatchUp is false for an empty or damaged disk.
-func (n *Node) hasStoredCatchUp() bool {
-	return slices.ContainsFunc(n.locks.ListGroups(), func(index placement.GroupIndex) bool { return n.locks.GetCatchUpGeneration(index) > 0 })
+func (d *Disk) hasStoredCatchUp() bool {
+	return slices.ContainsFunc(d.locks.ListGroups(), func(index placement.GroupIndex) bool { return d.locks.GetCatchUpGeneration(index) > 0 })
 }
 
 // checkDiskAgainstWatermarks recognizes a disk that lacks only writes which no heartbeat has reported.
 // An empty disk has none to lack, and may be that of a new cluster with the same configuration.
-func (n *Node) checkDiskAgainstWatermarks() {
-	if !n.hasStoredCatchUp() {
+func (d *Disk) checkDiskAgainstWatermarks() {
+	if !d.hasStoredCatchUp() {
 		return
 	}
-	for _, watermark := range n.listWatermarks() {
+	for _, watermark := range d.listWatermarks() {
 		if watermark.Registration.BootVersion != 0 {
-			n.checkDisk(watermark.Position)
+			d.CheckPosition(watermark.Position)
 		}
 	}
 }
 
-// extendWatermark keeps the proof valid if the monitors register this process after that of self, and it ends before it learns of that.
-func (n *Node) extendWatermark(self *placement.Node) {
-	for _, watermark := range n.listWatermarks() {
-		if watermark.AddSuccessor(self, n.bootID) {
-			n.options.WatermarkMemory.setWatermark(watermark)
-			n.hasWatermark.Store(true)
+// ExtendWatermark keeps the proof valid if the monitors register this process after that of self, and it ends before it learns of that.
+func (d *Disk) ExtendWatermark(self *placement.Node) {
+	for _, watermark := range d.listWatermarks() {
+		if watermark.AddSuccessor(self, d.options.BootID) {
+			d.options.WatermarkMemory.setWatermark(watermark)
+			d.hasWatermark.Store(true)
 			return
 		}
 	}
 }
 
-// beginWatermark replaces the previous process's watermark with that of this one, which self has just registered and which has not voted yet.
-func (n *Node) beginWatermark(self *placement.Node) {
-	memory, position := n.options.WatermarkMemory, n.getDiskRecord().Position
+// RecordRegistration follows the registration of this process by self, and precedes its first vote.
+// It replaces the previous process's watermark, and makes the disk Writable.
+func (d *Disk) RecordRegistration(self *placement.Node) {
+	memory, position := d.options.WatermarkMemory, d.GetRecord().Position
 	var storedGeneration uint64
-	for _, index := range n.locks.ListGroups() {
-		storedGeneration = max(storedGeneration, n.locks.GetCatchUpGeneration(index))
+	for _, index := range d.locks.ListGroups() {
+		storedGeneration = max(storedGeneration, d.locks.GetCatchUpGeneration(index))
 	}
-	firstVersion := catchup.FindFirstVersion(self, position, storedGeneration, n.listWatermarks()...)
+	firstVersion := catchup.FindFirstVersion(self, position, storedGeneration, d.listWatermarks()...)
 	memory.setWatermark(catchup.Watermark{Registration: self.GetRegistration(), FirstVersion: firstVersion, Position: position})
-	commitLog, chunkLog := n.locks.GetLogs()
+	commitLog, chunkLog := d.locks.GetLogs()
 	commitLog.SetMirror(&memory.commitLog)
 	chunkLog.SetMirror(&memory.chunkLog)
-	n.hasWatermark.Store(true)
-	n.options.Logger.Info("the monitors have registered this process", "is_disk_proven", firstVersion < self.BootVersion)
+	d.hasWatermark.Store(true)
+	d.AllowWrites()
+	d.options.Logger.Info("the monitors have registered this process", "is_disk_proven", firstVersion < self.BootVersion)
 }
 
-// hasProvenCopy reports whether the node has voted in row, and its disk provably has all that it has acknowledged there.
-func (n *Node) hasProvenCopy(clusterMap *placement.Map, row *placement.Group) bool {
-	self, _ := row.FindMember(n.options.ID)
-	requiredGeneration := max(self.Joined, n.options.WatermarkMemory.firstVersion.Load(), n.getOldDisk(clusterMap).Version)
-	return n.locks.GetCatchUpGeneration(row.Index) >= requiredGeneration
+// HasProvenCopy reports whether the node has voted in row, and its disk provably has all that it has acknowledged there.
+func (d *Disk) HasProvenCopy(clusterMap *placement.Map, row *placement.Group) bool {
+	self, _ := row.FindMember(d.options.NodeID)
+	requiredGeneration := max(self.Joined, d.options.WatermarkMemory.firstVersion.Load(), d.GetOldDisk(clusterMap).Version)
+	return d.locks.GetCatchUpGeneration(row.Index) >= requiredGeneration
 }
 
 type format1Watermark struct{ *catchup.Watermark }
@@ -128,7 +140,7 @@ func (w format1Watermark) CodeFields(c *codec.Codec) { w.CodeFormat1Fields(c) }
 
 // readWatermarkFile returns the zero value if there is no file.
 func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark, err error) {
-	content, err := readFile(fileSystem, watermarkPath, disk.Alignment)
+	content, err := disk.ReadFile(fileSystem, watermarkPath, disk.Alignment)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return watermark, nil
@@ -146,13 +158,13 @@ func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark,
 	return watermark, nil
 }
 
-// saveWatermark lets the watermark survive a reboot. The logs must be closed.
-func (n *Node) saveWatermark() {
-	if !n.hasWatermark.Load() {
+// SaveWatermark lets the watermark survive a reboot. The logs must be closed.
+func (d *Disk) SaveWatermark() {
+	if !d.hasWatermark.Load() {
 		return
 	}
-	content := codec.EncodeFile(watermarkFormatVersion, new(n.options.WatermarkMemory.getWatermark()))
-	if err := replaceFile(n.options.FileSystem, watermarkPath, content); err != nil {
-		n.options.Logger.Warn("cannot store the watermark", "error", err)
+	content := codec.EncodeFile(watermarkFormatVersion, new(d.options.WatermarkMemory.getWatermark()))
+	if err := disk.ReplaceFile(d.fileSystem, watermarkPath, content); err != nil {
+		d.options.Logger.Warn("cannot store the watermark", "error", err)
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package diskhistory
 
 import (
 	"encoding/binary"
@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -42,7 +43,7 @@ func TestMappingOfAnEndedProcessHoldsNoLock(t *testing.T) {
 func TestWatermarkFileOfVersion1IsRead(t *testing.T) {
 	expected := catchup.Watermark{Registration: placement.Registration{BootID: 3, BootVersion: 9}, FirstVersion: 5, Position: wire.DiskPosition{{Incarnation: 9, End: 64}}}
 	fileSystem := memdisk.New(memdisk.Options{})
-	require.NoError(t, replaceFile(fileSystem, watermarkPath, codec.AppendChecksum([]byte{1, 3, 9, 5, 9, 64, 0, 0})))
+	require.NoError(t, disk.ReplaceFile(fileSystem, watermarkPath, codec.AppendChecksum([]byte{1, 3, 9, 5, 9, 64, 0, 0})))
 	actual, err := readWatermarkFile(fileSystem)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)

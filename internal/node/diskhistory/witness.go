@@ -1,6 +1,7 @@
-package node
+package diskhistory
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ const (
 	witnessHeaderSize    = 11
 )
 
-// witness keeps the disk positions of a few other nodes, for the case that the monitors are restored together with those.
-type witness struct {
+// Witness keeps the disk positions of a few other nodes, for the case that the monitors are restored together with those.
+type Witness struct {
 	saveRequest chan struct{}
 
 	mutex sync.Mutex
@@ -40,14 +41,15 @@ type witness struct {
 	records wire.DiskRecords
 }
 
-func (w *witness) getRecords() wire.DiskRecords {
+// GetRecords returns the positions. The caller must not change them.
+func (w *Witness) GetRecords() wire.DiskRecords {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return slices.Clip(w.records)
 }
 
-// assignRecords makes the nodes of records the witnessed ones. It lowers no position.
-func (w *witness) assignRecords(records wire.DiskRecords) {
+// AssignRecords makes the nodes of records the witnessed ones. It lowers no position.
+func (w *Witness) AssignRecords(records wire.DiskRecords) {
 	table := wire.DiskTable{}
 	table.AddRecords(records...)
 	w.mutex.Lock()
@@ -63,8 +65,8 @@ func (w *witness) assignRecords(records wire.DiskRecords) {
 	}
 }
 
-// raisePosition takes the position of sender from records, if it is a witnessed node.
-func (w *witness) raisePosition(sender placement.NodeID, records wire.DiskRecords) {
+// RaisePosition takes the position of sender from records, if it is a witnessed node.
+func (w *Witness) RaisePosition(sender placement.NodeID, records wire.DiskRecords) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	index := slices.IndexFunc(w.records, func(known wire.DiskRecord) bool { return known.Node == sender })
@@ -79,7 +81,7 @@ func (w *witness) raisePosition(sender placement.NodeID, records wire.DiskRecord
 
 // readWitnessFile returns the latest positions in the valid slots.
 func readWitnessFile(fileSystem disk.FileSystem) (wire.DiskRecords, error) {
-	content, err := readFile(fileSystem, witnessPath, witnessSlotCount*witnessSlotSize)
+	content, err := disk.ReadFile(fileSystem, witnessPath, witnessSlotCount*witnessSlotSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -121,20 +123,21 @@ func writeWitnessSlot(fileSystem disk.FileSystem, slotIndex int, records wire.Di
 	return errors.Join(err, file.Close())
 }
 
-func (n *Node) runWitnessSaves() {
-	for slotIndex, hasFailed := 0, false; n.history.AwaitFirstWrite(n.ctx); {
+// RunWitnessSaves stores the records of Witness from the first write on, until ctx ends.
+func (d *Disk) RunWitnessSaves(ctx context.Context) {
+	for slotIndex, hasFailed := 0, false; d.AwaitFirstWrite(ctx); {
 		select {
-		case <-n.witness.saveRequest:
-		case <-n.ctx.Done():
+		case <-d.Witness.saveRequest:
+		case <-ctx.Done():
 			return
 		}
-		err := writeWitnessSlot(n.options.FileSystem, slotIndex, n.witness.getRecords())
+		err := writeWitnessSlot(d.fileSystem, slotIndex, d.Witness.GetRecords())
 		if err == nil {
 			slotIndex = (slotIndex + 1) % witnessSlotCount
-		} else if channels.Notify(n.witness.saveRequest); !hasFailed {
-			n.options.Logger.Warn("cannot store the disk positions of other nodes", "error", err)
+		} else if channels.Notify(d.Witness.saveRequest); !hasFailed {
+			d.options.Logger.Warn("cannot store the disk positions of other nodes", "error", err)
 		}
-		if hasFailed = err != nil; clock.Sleep(n.ctx, servertiming.WitnessSaveInterval) != nil {
+		if hasFailed = err != nil; clock.Sleep(ctx, servertiming.WitnessSaveInterval) != nil {
 			return
 		}
 	}
