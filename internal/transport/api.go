@@ -166,7 +166,6 @@ type Handler interface {
 	// HandleRequest must not block. The request belongs to the handler, unless wire.IsTransient holds for it.
 	HandleRequest(peer *Peer, request wire.Message, responder Responder)
 	// FinishBatch is called when no further request of the traffic class is ready to be
-	// handled. On ClassCommit it may block until a disk flush ends, and on ClassRead for the batch's reads,
-	// which saves a thread handoff.
+	// handled. On ClassCommit it may block until a disk flush ends, which saves a thread handoff.
 	FinishBatch(class TrafficClass)
 }
