@@ -16,11 +16,13 @@ import (
 
 const (
 	maxEventCount = 512
-	// The runtime takes the processor from a goroutine that has not yielded for
-	// 10 ms, and its monitor thread then polls every 20 us for a while.
-	yieldInterval = 5 * time.Millisecond
-	// A poller that has waited for longer than maxBusyWait expects another long wait.
-	maxBusyWait = 8 * time.Millisecond
+	// The runtime's monitor thread wakes about 60 times whenever it has taken the processor from a goroutine that has not yielded
+	// for 10 ms, and whenever a system call follows a moment without a busy processor. A busy poller prevents both: it keeps its
+	// processor, waits for at most maxBusyWait at a time, and yields before and after a wait unless it did within yieldInterval.
+	yieldInterval = time.Millisecond
+	maxBusyWait   = 8 * time.Millisecond
+	// A poller is idle after maxTimeoutCount consecutive waits without an event.
+	maxTimeoutCount = 6
 )
 
 // epollFile is an epoll instance that a goroutine can wait for in the Go scheduler.
@@ -63,7 +65,7 @@ type epoll struct {
 	idleWaiter *idleWaiter
 
 	lastYieldTime time.Time
-	// shortWaitCount counts the consecutive waits below maxBusyWait.
+	// shortWaitCount counts the consecutive waits below maxBusyWait, until the poller is busy.
 	shortWaitCount int
 }
 
@@ -123,29 +125,39 @@ func (e *epoll) waitEvents() ([]unix.EpollEvent, error) {
 
 // blockThread keeps the processor during the wait only while events are frequent.
 func (e *epoll) blockThread() (eventCount int, err error) {
+	if e.shortWaitCount >= minShortWaitCount || e.shortWaitCount > 0 && e.idleWaiter == nil {
+		for range maxTimeoutCount {
+			e.restartTimeSlice()
+			if eventCount, err = unix.EpollWait(e.descriptor, e.events[:], int(maxBusyWait.Milliseconds())); eventCount != 0 {
+				e.restartTimeSlice()
+				return eventCount, err
+			}
+		}
+		e.shortWaitCount = 0
+	}
 	startTime := time.Now()
 	defer func() {
 		if e.shortWaitCount++; time.Since(startTime) > maxBusyWait {
 			e.shortWaitCount = 0
 		}
 	}()
-	if e.idleWaiter != nil && e.shortWaitCount < minShortWaitCount {
+	if e.idleWaiter != nil {
 		err := e.idleWaiter.awaitEvents(e)
 		return e.eventCount, err
 	}
-	if e.shortWaitCount == 0 {
-		const noTimeout = ^uintptr(0)
-		result, errno := blocking.RunSyscall(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, noTimeout)
-		if errno != 0 {
-			return 0, errno
-		}
-		return int(result), nil
+	const noTimeout = ^uintptr(0)
+	result, errno := blocking.RunSyscall(unix.SYS_EPOLL_PWAIT, uintptr(e.descriptor), uintptr(unsafe.Pointer(&e.events)), maxEventCount, noTimeout)
+	if errno != 0 {
+		return 0, errno
 	}
-	if startTime.Sub(e.lastYieldTime) > yieldInterval {
+	return int(result), nil
+}
+
+func (e *epoll) restartTimeSlice() {
+	if time.Since(e.lastYieldTime) > yieldInterval {
 		blocking.Yield()
-		e.lastYieldTime = startTime
+		e.lastYieldTime = time.Now()
 	}
-	return unix.EpollWait(e.descriptor, e.events[:], -1)
 }
 
 // getReadyEvents is waitEvents without the wait.
