@@ -11,6 +11,8 @@ const (
 	scratchSize = 64 << 10
 	// streamsPerHelper is the part of a batch that is worth the wake-up of another thread; see journal/transport.md.
 	streamsPerHelper = 16
+	// bytesPerHelper is the same for a few streams with many records, and takes about 0.3 ms.
+	bytesPerHelper = 128 << 10
 	// minRereadFrameCount frames take so long to handle that more have probably arrived meanwhile.
 	minRereadFrameCount = 5
 )
@@ -27,6 +29,9 @@ type batchState struct {
 	nextIndex atomic.Int32
 	// frameCount counts the frames that readBatch has handled.
 	frameCount atomic.Int32
+	// inputSize is the number of bytes of this batch so far. previousInputSize, that of the last batch, predicts its total.
+	inputSize         atomic.Int64
+	previousInputSize int
 	// buffers has an element for the poller and for each helper.
 	buffers []*readBuffers
 	helpers sync.WaitGroup
@@ -37,12 +42,13 @@ func (p *poller) serveBatch() {
 	if len(p.batch) == 0 {
 		return
 	}
-	p.readBatch(0)
+	p.readBatch(0, p.previousInputSize)
 	if p.readsTwice && p.frameCount.Load() >= minRereadFrameCount {
 		readCount := len(p.batch)
 		p.handleEvents(p.epoll.getReadyEvents())
-		p.readBatch(readCount)
+		p.readBatch(readCount, 0)
 	}
+	p.previousInputSize = int(p.inputSize.Swap(0))
 	if p.finishBatch != nil {
 		p.finishBatch()
 	}
@@ -54,9 +60,10 @@ func (p *poller) serveBatch() {
 	p.batch = slices.Delete(p.batch, 0, len(p.batch))
 }
 
-// readBatch reads the streams from firstIndex on. It shares a large batch with helpers.
-func (p *poller) readBatch(firstIndex int) {
-	helperCount := min((len(p.batch)-firstIndex)/streamsPerHelper, p.maxHelperCount)
+// readBatch reads the streams from firstIndex on, which have about expectedSize bytes. It shares a large batch with helpers.
+func (p *poller) readBatch(firstIndex, expectedSize int) {
+	streamCount := len(p.batch) - firstIndex
+	helperCount := min(max(streamCount/streamsPerHelper, min(expectedSize/bytesPerHelper, streamCount-1)), p.maxHelperCount)
 	for len(p.buffers) <= helperCount {
 		p.buffers = append(p.buffers, new(readBuffers))
 	}
@@ -74,7 +81,9 @@ func (p *poller) readStreams(buffers *readBuffers) {
 		// The lock is held if the stream is borrowed, or is in the batch twice.
 		if s := p.batch[index]; s.readMutex.TryLock() {
 			s.awaitsBatchEnd.Store(p.maxHelperCount > 0)
+			earlierSize := s.socket.receivedSize
 			p.serveStream(s, func() { p.frameCount.Add(s.readFrames(buffers.ciphertext[:], buffers.scratch[:])) })
+			p.inputSize.Add(s.socket.receivedSize - earlierSize)
 			s.readMutex.Unlock()
 		}
 	}

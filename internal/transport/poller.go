@@ -15,6 +15,8 @@ import (
 type pollerOptions struct {
 	// finishBatch, if set, is called after the frames of all readable streams are handled.
 	finishBatch func()
+	// reportLoad, if set, is called before each wait for events, with the end of the previous one.
+	reportLoad func(p *poller, startTime time.Time)
 	// maxHelperCount is the number of further goroutines that may read a large batch.
 	// If it is not 0, further goroutines also send the replies of a large batch.
 	maxHelperCount int
@@ -35,6 +37,7 @@ type pollerOptions struct {
 type poller struct {
 	pollerOptions
 	batchState
+	pollerLoad
 	epoll     *epoll
 	done      chan struct{}
 	isStopped atomic.Bool
@@ -72,9 +75,13 @@ func (p *poller) runLoop() {
 			p.closeStreams(err)
 			return
 		}
+		startTime := time.Now()
 		p.handleEvents(events)
 		p.serveBatch()
 		p.pollReactor()
+		if p.reportLoad != nil {
+			p.reportLoad(p, startTime)
+		}
 	}
 }
 
@@ -150,12 +157,17 @@ func (p *poller) countStreams() int {
 	return len(p.streams)
 }
 
-// scheduleStream makes the poller read and write s once.
+// scheduleStream makes the poller read and write s once. The caller holds the mutex of s, which keeps s from moving.
 func (p *poller) scheduleStream(s *stream) {
-	p.mutex.Lock()
-	p.scheduled = append(p.scheduled, s)
-	p.mutex.Unlock()
+	p.enqueueStream(s)
 	p.epoll.interruptWait()
+}
+
+// enqueueStream is scheduleStream without the system call.
+func (p *poller) enqueueStream(s *stream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.scheduled = append(p.scheduled, s)
 }
 
 func (p *poller) listStreams() []*stream {

@@ -66,6 +66,9 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 	commits := s.classes[ClassCommit]
 	commits.maxHelperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerClass)-1, 1
 	commits.readsTwice = true
+	// The remaining processors are for commits, checkpoints and folds.
+	reads := s.classes[ClassRead]
+	reads.reportLoad, reads.maxPollerCount = reads.balanceLoad, max(runtime.GOMAXPROCS(0)*5/8, 1)
 	// Without blocksThread, the Go runtime's poller would wake a thread for each request that arrives during the delay.
 	renewals := s.classes[ClassRenewal]
 	renewals.batchDelay, renewals.blocksThread, renewals.maxPollerCount = RenewalBatchDelay, true, 1

@@ -46,6 +46,8 @@ type socket struct {
 
 	// input is ciphertext that crypto/tls has not read. stream.readMutex guards it.
 	input []byte
+	// receivedSize is the total size of all input. stream.readMutex guards it.
+	receivedSize int64
 
 	// outputMutex is needed because crypto/tls also writes alerts from within its Read.
 	outputMutex  sync.Mutex
@@ -126,7 +128,7 @@ func (s *socket) receiveInput(buffer []byte) error {
 	}
 	s.counters.readCalls.Add(1)
 	s.counters.receivedBytes.Add(uint64(size))
-	s.input = buffer[:size]
+	s.input, s.receivedSize = buffer[:size], s.receivedSize+int64(size)
 	return nil
 }
 

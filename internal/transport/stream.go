@@ -135,18 +135,18 @@ func (s *stream) queueFrameLocked(buffer *[]byte) {
 // flushFrames writes the queue on the caller's thread, unless another thread
 // is writing and will include it.
 func (s *stream) flushFrames() {
-	if hasRemainder := s.writeInline(); hasRemainder {
+	if scheduled := s.writeInline(); scheduled != nil {
 		// Delegating would take two system calls under the mutex, while senders wait for it.
-		s.poller.scheduleStream(s)
+		scheduled.epoll.interruptWait()
 	}
 }
 
-// writeInline reports whether it has left frames that no thread is about to write.
-func (s *stream) writeInline() (hasRemainder bool) {
+// writeInline returns the poller to wake if it has left frames to that.
+func (s *stream) writeInline() (scheduled *poller) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.poller == nil {
-		return false
+		return nil
 	}
 	if !s.isWriting && !s.isDelegated {
 		s.isWriting = true
@@ -154,10 +154,13 @@ func (s *stream) writeInline() (hasRemainder bool) {
 			s.writeOnceLocked()
 		}
 		s.isWriting, s.isDelegated = false, s.needsDelegationLocked()
-		hasRemainder = !s.isDelegated && len(s.queue) > 0
+		if !s.isDelegated && len(s.queue) > 0 {
+			scheduled = s.poller
+			scheduled.enqueueStream(s)
+		}
 	}
 	s.updateEventsLocked()
-	return hasRemainder
+	return scheduled
 }
 
 func (s *stream) needsDelegationLocked() bool {

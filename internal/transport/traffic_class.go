@@ -2,12 +2,13 @@ package transport
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 )
 
 // classLimits holds the parameters that differ between traffic classes.
 type classLimits struct {
-	// streamsPerPoller is the number of connections above which another poller starts.
+	// streamsPerPoller is the number of connections above which another poller starts, unless pollerOptions.reportLoad is set.
 	streamsPerPoller int
 	// maxQueuedSize bounds the bytes that a client holds for a server that does not read.
 	maxQueuedSize int64
@@ -20,7 +21,7 @@ type classLimits struct {
 func getClassLimits(class TrafficClass) classLimits {
 	switch class {
 	case ClassCommit, ClassRead:
-		// On a server, the connections of one poller share each wait for the disk. NewServer and NewClient adjust ClassCommit.
+		// NewServer and NewClient adjust these.
 		return classLimits{streamsPerPoller: 64, maxQueuedSize: 16 << 20, maxActiveRequests: 4096, bufferSize: 32 << 10}
 	case ClassControl, ClassRenewal:
 		return classLimits{streamsPerPoller: 256, maxQueuedSize: 16 << 20, maxActiveRequests: 1024, bufferSize: 32 << 10}
@@ -46,6 +47,7 @@ type classGroup struct {
 
 	mutex   sync.Mutex
 	pollers []*poller
+	balancer
 }
 
 func newClassGroup(class TrafficClass) *classGroup {
@@ -78,21 +80,24 @@ func (g *classGroup) attachStream(s *stream, connection link) error {
 }
 
 func (g *classGroup) selectPollerLocked() (*poller, error) {
-	var selected *poller
-	for _, candidate := range g.pollers {
-		if selected == nil || candidate.countStreams() < selected.countStreams() {
-			selected = candidate
-		}
+	if len(g.pollers) == 0 {
+		return g.addPollerLocked()
 	}
-	if selected != nil && (selected.countStreams() < g.streamsPerPoller || len(g.pollers) == g.maxPollerCount) {
-		return selected, nil
+	if g.reportLoad == nil && g.findLeastUsedPollerLocked().countStreams() >= g.streamsPerPoller && len(g.pollers) < g.maxPollerCount {
+		// Without descriptors for another poller, the present ones continue.
+		_, _ = g.addPollerLocked()
 	}
+	return g.findLeastUsedPollerLocked(), nil
+}
+
+func (g *classGroup) findLeastUsedPollerLocked() *poller {
+	return slices.MinFunc(g.listActivePollersLocked(), func(a, b *poller) int { return a.countStreams() - b.countStreams() })
+}
+
+func (g *classGroup) addPollerLocked() (*poller, error) {
 	created, err := startPoller(g.pollerOptions)
 	if err == nil {
 		g.pollers = append(g.pollers, created)
-	} else if selected != nil {
-		// The process has no descriptors for another poller.
-		return selected, nil
 	}
 	return created, err
 }
