@@ -107,6 +107,8 @@ type Log struct {
 	pool        filePool
 	manifests   manifestFiles
 	endAtShrink uint64
+	// unusedCheckTime is that of the last call of markUnusedFiles.
+	unusedCheckTime time.Time
 	// manifestPosition is the position of the next manifest.
 	manifestPosition Position
 

@@ -18,6 +18,11 @@ const (
 	maxCreatedFileCount = 2
 	// shrinkInterval is the time for which disk space and buffers must be unused before they are freed.
 	shrinkInterval = 5 * time.Second
+	// busyShrinkInterval replaces it for the files of a log that is not idle. Its size varies with the checkpoints,
+	// and a file that is freed and created again delays flushes twice; see journal/node-commit-path.md.
+	busyShrinkInterval = 40 * time.Second
+	// A log is idle if it grows by less than its segment size divided by idleDivisor in shrinkInterval.
+	idleDivisor = 8
 	// Surplus files shrink by freeStepSize bytes at a time, with pauses of freePauseFactor times a step's
 	// duration. A file system that discards freed blocks stalls flushes meanwhile; see journal/log-space.md.
 	freeStepSize    = 1 << 20
@@ -255,9 +260,12 @@ func (l *Log) hasSurplusLocked() bool {
 
 // freeSurplus starts to free the files, spare segments and buffers that the recent load did not need.
 func (l *Log) freeSurplus() error {
-	l.pool.markUnusedFiles()
+	if time.Since(l.unusedCheckTime) >= busyShrinkInterval {
+		l.pool.markUnusedFiles()
+		l.unusedCheckTime = time.Now()
+	}
 	l.mutex.Lock()
-	isIdle := l.end-l.endAtShrink < l.segmentSize
+	isIdle := l.end-l.endAtShrink < l.segmentSize/idleDivisor
 	l.endAtShrink = l.end
 	if !isIdle && !l.isSpaceLow && !l.IsDiskFull() {
 		l.mutex.Unlock()
