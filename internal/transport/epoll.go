@@ -63,6 +63,8 @@ type epoll struct {
 	tryPoll func(uintptr) bool
 	// idleWaiter is nil unless pollerOptions.parksWhenIdle is set.
 	idleWaiter *idleWaiter
+	// urgency is nil unless pollerOptions.isUrgent is set.
+	urgency *blocking.Urgency
 
 	lastYieldTime time.Time
 	// shortWaitCount counts the consecutive waits below maxBusyWait, until the poller is busy.
@@ -155,7 +157,9 @@ func (e *epoll) blockThread() (eventCount int, err error) {
 
 func (e *epoll) restartTimeSlice() {
 	if time.Since(e.lastYieldTime) > yieldInterval {
-		blocking.Yield()
+		if blocking.Yield(); e.urgency != nil {
+			e.urgency.MarkThread()
+		}
 		e.lastYieldTime = time.Now()
 	}
 }
