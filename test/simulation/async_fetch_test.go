@@ -24,7 +24,7 @@ func (s *scenario) startFetch(owner *session, pending *volume.AsyncFetch, block 
 	return func() bool {
 		<-waiter
 		content := make([]byte, blockSize)
-		isCached := owner.volume.PeekAt(content, offset)
+		isCached := owner.volume.GetReadAhead().PeekAt(content, offset)
 		s.requireEqual("cached block is stale", isCached && !bytes.Equal(content, owner.content[offset:][:blockSize]), false)
 		return isCached
 	}

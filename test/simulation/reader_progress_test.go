@@ -212,7 +212,7 @@ func TestReadWaitsForOneFailedPrefetch(t *testing.T) {
 		s.requireSuccess("begin a read", reader.beginRead())
 		s.blockMessages(selector{client: reader.client.name})
 		for block := range int64(blockCount) {
-			time.AfterFunc(time.Duration(block)*(timing.OperationTimeout-time.Second), func() { reader.volume.StartPrefetch(block*blockSize, blockSize) })
+			time.AfterFunc(time.Duration(block)*(timing.OperationTimeout-time.Second), func() { reader.volume.GetReadAhead().StartPrefetch(block*blockSize, blockSize) })
 		}
 		time.Sleep(time.Millisecond)
 		s.requireError("read", reader.client.runOperation("read", 0, func() error {

@@ -93,3 +93,42 @@ func TestNewOwnerFetchesHotPages(t *testing.T) {
 	require.Less(t, counts.MissCount, 30)
 	require.Less(t, counts.FetchedBlockCount, 400)
 }
+
+func TestJoinPrefetchesInnerRows(t *testing.T) {
+	const rowCount = 1500
+	cluster := startCluster(t)
+	fillDatabase(cluster, "joined", createItems, insertItems("item", 20011, 900),
+		"CREATE TABLE other(id INTEGER PRIMARY KEY, value)", "INSERT INTO other SELECT * FROM item",
+		"CREATE TABLE purchase(id INTEGER PRIMARY KEY, note, item_id, other_id)",
+		formatSeries(rowCount)+"INSERT INTO purchase SELECT i, zeroblob(60), 1 + i*7919 % 20011, 1 + i*6007 % 20011 FROM series",
+		"CREATE TABLE link(item_id, rank, note, PRIMARY KEY(rank, item_id)) WITHOUT ROWID", "INSERT INTO link SELECT item_id, id, note FROM purchase",
+		"CREATE VIRTUAL TABLE bounds USING rtree(id, min_x, max_x, min_y, max_y)", "INSERT INTO bounds SELECT item_id, id % 40, id % 40, id / 40, id / 40 FROM purchase")
+	for join, lookupCount := range map[string]int{
+		"purchase CROSS JOIN item ON item.id = item_id": rowCount,
+		"link CROSS JOIN item ON item.id = item_id":     rowCount,
+		"bounds CROSS JOIN item USING (id)":             rowCount,
+		"purchase CROSS JOIN item ON item.id = item_id CROSS JOIN other ON other.id = other_id AND other.value IS NOT NULL": 2 * rowCount,
+	} {
+		counts := countColdReads(t, cluster, smallBudgetMiB, "joined", "SELECT count(item.value) FROM "+join, fmt.Sprint(rowCount))
+		require.Less(t, counts.MissCount, lookupCount/3)
+		require.Less(t, counts.FetchedBlockCount, lookupCount*5/2)
+	}
+	const queryCount = 300
+	lookups := formatSeries(queryCount) + fmt.Sprintf("SELECT count(value) FROM series CROSS JOIN purchase ON purchase.id = 1 + i*i*577 %% %d CROSS JOIN item ON item.id = item_id", rowCount)
+	counts := countColdReads(t, cluster, smallBudgetMiB, "joined", lookups, fmt.Sprint(queryCount))
+	require.Less(t, counts.FetchCount-counts.MissCount, queryCount/20, "prefetches for joins of single rows")
+}
+
+func TestScanFetchesOnlyItsOwnTable(t *testing.T) {
+	const pageCount = 1000
+	cluster := startCluster(t)
+	fillDatabase(cluster, "interleaved", createItems, "CREATE TABLE summary(id INTEGER PRIMARY KEY, value)",
+		"CREATE TRIGGER add_summary AFTER INSERT ON item BEGIN INSERT INTO summary VALUES (new.id, zeroblob(500)); END",
+		formatSeries(8*pageCount)+"INSERT INTO item SELECT i, zeroblob(3900) FROM series")
+	for _, order := range []string{"ASC", "DESC"} {
+		scan := fmt.Sprintf("SELECT count(value) FROM (SELECT value FROM summary ORDER BY id %s LIMIT -1 OFFSET 1)", order)
+		counts := countColdReads(t, cluster, 0, "interleaved", scan, fmt.Sprint(8*pageCount-1))
+		require.Less(t, counts.MissCount, pageCount/20)
+		require.Less(t, counts.FetchedBlockCount, pageCount*3/2)
+	}
+}

@@ -1,10 +1,13 @@
 package blockcache
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func createCache(t *testing.T, blockCount int64) *Cache {
@@ -159,4 +162,48 @@ func TestUnmappableMaxSizeLeavesCacheAtSize(t *testing.T) {
 	if err := cache.Close(); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestShrinkKeepsOnlyCurrentBlocksAndFreesMemory(t *testing.T) {
+	for _, create := range []func(size, maxSize int64) (*Cache, error){New, NewShared} {
+		const maxBlockCount = 1024
+		cache, err := create(maxBlockCount/4*blockSize, maxBlockCount*blockSize)
+		require.NoError(t, err)
+		random, expected := rand.New(rand.NewPCG(1, 1)), map[Key]uint64{}
+		for range 30 {
+			cache.Grow(maxBlockCount * blockSize)
+			for range 2 * maxBlockCount {
+				key := Key{1, random.Uint64N(2 * maxBlockCount)}
+				if actual, isFound := readValue(cache, key); isFound {
+					require.Equal(t, expected[key], actual)
+				}
+				if expected[key] = 1 | random.Uint64(); random.IntN(8) == 0 {
+					cache.Remove(key)
+				} else {
+					putValue(cache, key, expected[key], Priority(random.IntN(3)-1))
+				}
+			}
+			size := random.Int64N(maxBlockCount/16)*16*blockSize + 16*blockSize
+			require.NoError(t, cache.Shrink(size))
+			require.GreaterOrEqual(t, cache.CountFreeBlocks(), 0)
+			freed := cache.memory.bytes[size:]
+			require.Len(t, freed, bytes.Count(freed, []byte{0}))
+		}
+		require.NoError(t, cache.Close())
+	}
+}
+
+// Each step reads a block of a set that just fits, and one that is never read again.
+func TestBlocksReadOnceLeaveMostRoomToReusedBlocks(t *testing.T) {
+	const capacity, reusedCount, stepCount = 4096, 3500, 100000
+	cache, random, missCount := createCache(t, capacity), rand.New(rand.NewPCG(1, 1)), 0
+	for step := range uint64(stepCount) {
+		key := Key{1, random.Uint64N(reusedCount)}
+		if _, isFound := readValue(cache, key); !isFound {
+			cache.Put(key, nil, UsedOnce)
+			missCount += int(2 * step / stepCount)
+		}
+		cache.Put(Key{2, step}, nil, UsedOnce)
+	}
+	require.Less(t, missCount, stepCount/2/100, "misses in the second half")
 }

@@ -27,6 +27,12 @@ func parseEveryWay(t *testing.T, content []byte) {
 		return true
 	})
 	(&indexScan{direction: -1}).listNextLeaves(parsed)
+	finder, buffer := joinFinder{}, []int64(nil)
+	for index := range uint32(joinProbeLength) {
+		finder.addLeaf(recentLeaf{pageIndex: 1 + index, headerSize: 2})
+	}
+	finder.findJoin(reader, &buffer)
+	finder.continueJoin(reader, &indexScan{field: joinField{true, 1, 24, 57}}, rowIDRange{}, &buffer)
 	reader.findRoot(1, int64(len(parsed.appendRowIDs(nil))))
 }
 

@@ -22,7 +22,7 @@ type rowIDRange struct{ first, last int64 }
 
 func (r rowIDRange) includesRowID(rowID int64) bool { return r.first <= rowID && rowID <= r.last }
 
-// indexScan follows a query that reads a table's rows in the order of an index leaf, or in its reverse.
+// indexScan follows a query that reads a table's rows in the order of an index leaf or in its reverse, or in that of the outer leaf of a join.
 type indexScan struct {
 	rowIDs []int64
 	// entryIndex is the index in rowIDs of the last read, and direction is 1 or -1 from the second read on.
@@ -32,6 +32,8 @@ type indexScan struct {
 	readCount, skippedCount, requestedCount int
 	// rootIndex is the page index of the table's root, or 0 while that is unknown.
 	rootIndex uint32
+	// field is unknown unless the scan is that of a join.
+	field joinField
 	leafCursor
 }
 
@@ -87,13 +89,19 @@ func (s *indexScan) startLookups(source Source, pageSize int, leafIndex uint32) 
 	if s.readCount < minScanReadCount || s.skippedCount > maxScanGap/4*s.readCount {
 		return
 	}
-	if s.readCount == minScanReadCount {
+	if s.rootIndex == 0 && s.readCount == minScanReadCount {
 		s.rootIndex = treeReader{source.PeekAt, pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
 	} else if s.rootIndex == 0 && s.readCount >= rootFetchReadCount && bits.OnesCount(uint(s.readCount)) == 1 {
 		s.rootIndex = treeReader{limitFetches(source, s.readCount), pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
 	}
 	window := min(windowGrowth*s.readCount, source.GetLookupWindow(pageSize))
 	if s.rootIndex == 0 || s.requestedCount > window/2 {
+		return
+	}
+	// The row IDs of two tables overlap, so a leaf of the other one can have led to its root.
+	cached := treeReader{source.PeekAt, pageSize}
+	if pageIndex := cached.findLeaf(s.rootIndex, s.rowIDs[s.entryIndex]); pageIndex != leafIndex && cached.visitPage(pageIndex, func(page) {}) {
+		s.rootIndex, s.readCount, s.skippedCount = 0, 1, 0
 		return
 	}
 	if s.readCount >= rootFetchReadCount && !s.hasEntry(s.entryIndex+s.direction*window) {

@@ -14,13 +14,16 @@ type Source interface {
 }
 
 // Prefetcher follows the reads of one connection, and prefetches interior pages, overflow chains and the rows
-// of scans through an index. The zero value is ready. It is not safe for concurrent use.
+// of joins and of scans through an index. The zero value is ready. It is not safe for concurrent use.
 type Prefetcher struct {
 	// indexLeafOffset is that of the last index leaf, until the next table leaf that continues no scan. Else it is 0.
 	indexLeafOffset int64
 	// scans is ordered by last use, newest first. The second lets a scan outlast the lookups of a join.
 	scans       [2]indexScan
 	spareRowIDs []int64
+	joins       joinFinder
+	// lastLeafOffset is that of the last table leaf that was recorded.
+	lastLeafOffset int64
 	// unmatchedCount is the number of table leaves since the last one of a scan.
 	unmatchedCount int
 	// chains are those of the last table leaf.
@@ -38,12 +41,19 @@ func (p *Prefetcher) PrepareRead(source Source, offset int64) {
 }
 
 // RecordIndexLeaf is RecordPage for an index leaf whose content is in the cache.
-func (p *Prefetcher) RecordIndexLeaf(offset int64) { p.indexLeafOffset = offset }
-
-// RecordChains is RecordPage for a table leaf that was cached, and so needs only its overflow chains.
-func (p *Prefetcher) RecordChains(content []byte) {
-	p.chains = page{content: content}.appendOverflowChains(p.chains[:0])
+func (p *Prefetcher) RecordIndexLeaf(offset int64, pageSize int) {
+	p.indexLeafOffset = offset
+	p.joins.addLeaf(recentLeaf{uint32(offset / int64(pageSize)), rowIDRange{1, 0}, 0})
 }
+
+// RecordCachedLeaf is RecordPage for a table leaf that was cached, and so continues no scan.
+func (p *Prefetcher) RecordCachedLeaf(content []byte, offset int64) {
+	p.chains, p.lastLeafOffset = page{content: content}.appendOverflowChains(p.chains[:0]), offset
+	p.joins.addLeaf(recentLeaf{uint32(offset / int64(len(content))), rowIDRange{1, 0}, 0})
+}
+
+// GetLastLeafOffset returns the offset of the last table leaf that was recorded.
+func (p *Prefetcher) GetLastLeafOffset() int64 { return p.lastLeafOffset }
 
 // IsScanning reports whether RecordPage needs the prefetched pages too, and not only the missed ones.
 func (p *Prefetcher) IsScanning() bool { return p.scans[0].rootIndex != 0 || p.scans[1].rootIndex != 0 }
@@ -59,15 +69,17 @@ func (p *Prefetcher) RecordPage(source Source, content []byte, offset int64) {
 	case current.isInterior():
 		p.recordInteriorMiss(source, len(content))
 	case current.getType() == leafIndexType:
-		p.RecordIndexLeaf(offset)
+		p.RecordIndexLeaf(offset, len(content))
 	case current.getType() == leafTableType && current.countCells() > 0:
-		p.RecordChains(content)
+		p.chains, p.lastLeafOffset = current.appendOverflowChains(p.chains[:0]), offset
 		var rows rowIDRange
 		rows.first, _, _ = current.parseRow(0)
 		rows.last, _, _ = current.parseRow(current.countCells() - 1)
-		if p.advanceScans(treeReader{source.PeekAt, len(content)}, rows) {
+		headerSize, _ := parseVarint(current.getRecord(0))
+		cached, leafIndex := treeReader{source.PeekAt, len(content)}, uint32(offset/int64(len(content)))
+		if p.advanceScans(cached, rows) || p.startJoinScan(cached, current, recentLeaf{leafIndex, rows, headerSize}) {
 			p.unmatchedCount = 0
-			p.scans[0].startLookups(source, len(content), uint32(offset/int64(len(content))))
+			p.scans[0].startLookups(source, len(content), leafIndex)
 		} else if p.unmatchedCount++; p.unmatchedCount == maxScanGap {
 			clear(p.scans[:])
 		}
@@ -91,11 +103,34 @@ func (p *Prefetcher) advanceScans(cached treeReader, rows rowIDRange) (isFound b
 	started, isFound := startScan(p.spareRowIDs, rows, &p.scans[0])
 	if isFound {
 		started.leafCursor = leafCursor{leafIndex: leafIndex}
-		p.spareRowIDs, p.scans = p.scans[1].rowIDs, [...]indexScan{started, p.scans[0]}
+		p.addScan(started, 1)
 	}
 	// Between two index leaves a scan reads the row of an interior entry, which may be reported after the second leaf.
 	if isFound || !p.IsScanning() {
 		p.indexLeafOffset = 0
 	}
 	return isFound
+}
+
+// startJoinScan reports whether leaf has the first inner row of an outer leaf, or reveals a join. That scan is then the first.
+func (p *Prefetcher) startJoinScan(cached treeReader, content page, leaf recentLeaf) bool {
+	for index := range p.scans {
+		if previous := &p.scans[index]; previous.field.isKnown && !previous.field.hasRTreeNodes(content) {
+			if started, isFound := p.joins.continueJoin(cached, previous, leaf.rows, &p.spareRowIDs); isFound {
+				p.addScan(started, index)
+				return true
+			}
+		}
+	}
+	p.joins.addLeaf(leaf)
+	started, isFound := p.joins.findJoin(cached, &p.spareRowIDs)
+	if isFound {
+		p.addScan(started, 1)
+	}
+	return isFound
+}
+
+// addScan makes started, whose row IDs are in spareRowIDs, the first scan, and drops the one at droppedIndex.
+func (p *Prefetcher) addScan(started indexScan, droppedIndex int) {
+	p.spareRowIDs, p.scans = p.scans[droppedIndex].rowIDs, [...]indexScan{started, p.scans[1-droppedIndex]}
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -86,8 +87,8 @@ func (c *Client) endOverdueReads() {
 	var receivers []ReadReceiver
 	reads.mutex.Lock()
 	reads.timerDeadline = time.Time{}
-	for index := len(reads.pending) - 1; index >= 0; index-- {
-		if read := reads.pending[index]; now.Before(read.deadline) {
+	for _, read := range slices.Backward(reads.pending) {
+		if now.Before(read.deadline) {
 			c.scheduleOverdueCheckLocked(read.deadline)
 		} else {
 			read.view.GetPeer(read.node).reads.overdueCount.Add(1)

@@ -22,7 +22,7 @@ func (s *Session) StartRead(c Call, waiter volume.FetchWaiter, batch *transport.
 		return false
 	}
 	f.reportReads()
-	f.prefetcher.PrepareRead(f.database.volume, c.Offset)
+	f.prefetcher.PrepareRead(f.database.volume.GetReadAhead(), c.Offset)
 	// Neither f nor c may be accessed once the fetch has started.
 	c.Result, f.fetchedOffset = 1, c.Offset
 	if f.database.volume.StartFetch(&f.asyncFetch, c.Offset, int(c.PayloadSize), waiter, batch) {

@@ -132,7 +132,7 @@ func (f *file) read(data []byte, offset int64) (err error) {
 		}
 	}
 	f.reportReads()
-	f.prefetcher.PrepareRead(f.database.volume, offset)
+	f.prefetcher.PrepareRead(f.database.volume.GetReadAhead(), offset)
 	switch {
 	case f.transaction != nil:
 		err = readPadded(f.transaction, data, offset)

@@ -16,7 +16,7 @@ var pagePool = sync.Pool{New: func() any { return new([engineabi.MaxPageSize]byt
 func (f *file) recordPageRead(page []byte, offset int64) {
 	f.announceChildren(page)
 	if len(page) >= engineabi.MinPageSize {
-		f.prefetcher.RecordPage(f.database.volume, page, offset)
+		f.prefetcher.RecordPage(f.database.volume.GetReadAhead(), page, offset)
 	}
 }
 
@@ -24,7 +24,7 @@ func (f *file) recordPageRead(page []byte, offset int64) {
 // B-tree page. The leaves of a table or index that has changed for long are scattered over the file.
 func (f *file) announceChildren(page []byte) {
 	if len(page) >= engineabi.MinPageSize && (page[0] == engineabi.InteriorTablePage || page[0] == engineabi.InteriorIndexPage) {
-		f.database.volume.AddPageList(len(page), func(indexes []uint32) []uint32 { return btree.AppendChildIndexes(indexes, page) })
+		f.database.volume.GetReadAhead().AddPageList(len(page), func(indexes []uint32) []uint32 { return btree.AppendChildIndexes(indexes, page) })
 	}
 }
 
@@ -33,16 +33,13 @@ func (f *file) reportReads() {
 	history := &f.state.History
 	if offset := f.fetchedOffset; offset != 0 && history.PageSize > 0 {
 		f.fetchedOffset = 0
-		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordPage(f.database.volume, page, offset) })
+		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordPage(f.database.volume.GetReadAhead(), page, offset) })
 	}
 	for index := history.InteriorCount - min(history.InteriorCount, engineabi.InteriorReadCapacity); index < history.InteriorCount; index++ {
 		f.visitCachedPage(history.InteriorOffsets[index%engineabi.InteriorReadCapacity], f.announceChildren)
 	}
 	if history.IndexLeafOffset != 0 {
-		f.prefetcher.RecordIndexLeaf(history.IndexLeafOffset)
-	}
-	if history.TableLeafOffset != 0 {
-		f.visitCachedPage(history.TableLeafOffset, f.prefetcher.RecordChains)
+		f.prefetcher.RecordIndexLeaf(history.IndexLeafOffset, int(max(history.PageSize, engineabi.MinPageSize)))
 	}
 	blocks := history.PrefetchedBlocks[:history.PrefetchedCount]
 	if history.DeferredCount = f.database.reportPrefetchedReads(blocks); f.prefetcher.IsScanning() {
@@ -51,6 +48,9 @@ func (f *file) reportReads() {
 			f.recordCachedBlock(int64(block) * engineabi.BlockSize)
 		}
 	}
+	if offset := history.TableLeafOffset; offset != 0 && offset != f.prefetcher.GetLastLeafOffset() {
+		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordCachedLeaf(page, offset) })
+	}
 	history.InteriorCount, history.PrefetchedCount, history.IndexLeafOffset, history.TableLeafOffset = 0, 0, 0, 0
 }
 
@@ -58,7 +58,7 @@ func (f *file) reportReads() {
 func (d *Database) reportPrefetchedReads(blocks []uint32) (deferredCount uint64) {
 	windowBlockCount := 0
 	for _, block := range blocks {
-		windowBlockCount = d.volume.ReportPrefetchedRead(uint64(block))
+		windowBlockCount = d.volume.GetReadAhead().RecordPrefetchedRead(uint64(block))
 	}
 	return uint64(min(windowBlockCount/reportsPerWindow, engineabi.PrefetchedReadCapacity))
 }
@@ -67,7 +67,7 @@ func (d *Database) reportPrefetchedReads(blocks []uint32) (deferredCount uint64)
 func (f *file) recordCachedBlock(blockOffset int64) {
 	pageSize := f.state.History.PageSize
 	for offset := blockOffset; pageSize > 0 && offset%pageSize == 0 && offset < blockOffset+engineabi.BlockSize; offset += pageSize {
-		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordPage(f.database.volume, page, offset) })
+		f.visitCachedPage(offset, func(page []byte) { f.prefetcher.RecordPage(f.database.volume.GetReadAhead(), page, offset) })
 	}
 }
 
@@ -75,7 +75,7 @@ func (f *file) recordCachedBlock(blockOffset int64) {
 func (f *file) visitCachedPage(offset int64, visit func(page []byte)) {
 	buffer := pagePool.Get().(*[engineabi.MaxPageSize]byte)
 	defer pagePool.Put(buffer)
-	if page := buffer[:min(f.state.History.PageSize, engineabi.MaxPageSize)]; f.database.volume.PeekAt(page, offset) {
+	if page := buffer[:min(f.state.History.PageSize, engineabi.MaxPageSize)]; f.database.volume.GetReadAhead().PeekAt(page, offset) {
 		visit(page)
 	}
 }

@@ -99,7 +99,7 @@ func (d *Database) publishCommitLocked() {
 	}
 	shared := &d.state.Ownership
 	var cookie [4]byte
-	isRead := d.volume.PeekAt(cookie[:], btree.SchemaCookieOffset) || readPadded(d.volume, cookie[:], btree.SchemaCookieOffset) == nil
+	isRead := d.volume.GetReadAhead().PeekAt(cookie[:], btree.SchemaCookieOffset) || readPadded(d.volume, cookie[:], btree.SchemaCookieOffset) == nil
 	if isRead && binary.BigEndian.Uint32(cookie[:]) != shared.SchemaCookie {
 		// After a failed read the hash matches no schema, so a reopen needs a higher cookie.
 		schema, _ := d.readSchema()

@@ -161,6 +161,8 @@ const (
 	CheckpointIdleInterval = 2 * time.Second
 	// CheckpointIntervalCount is the mean age, in idle intervals, at which any memtable is written.
 	CheckpointIntervalCount = 30
+	// CheckpointAlignment is the period at which a process starts the checkpoints that are due to age.
+	CheckpointAlignment = 500 * time.Millisecond
 	// The pause after a failed checkpoint doubles from FirstCheckpointRetryDelay to MaxCheckpointRetryDelay.
 	FirstCheckpointRetryDelay = 20 * time.Millisecond
 	MaxCheckpointRetryDelay   = 2 * time.Second

@@ -59,7 +59,7 @@ func TestAsyncFetchCachesOnlyCurrentAndIntactBlocks(t *testing.T) {
 				require.Equal(t, 1, held.finishCount)
 				require.Zero(t, v.state.memtable.snapshotCount)
 				actual := make([]byte, blockSize)
-				if require.Equal(t, expectsCached, v.PeekAt(actual, offset)); expectsCached {
+				if require.Equal(t, expectsCached, v.GetReadAhead().PeekAt(actual, offset)); expectsCached {
 					require.Equal(t, content[offset:][:blockSize], actual)
 				}
 			})

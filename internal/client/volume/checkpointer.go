@@ -50,7 +50,9 @@ type checkpointer struct {
 	recoveredSize int64
 	// isRequested is set from when a checkpoint is due until it has finished.
 	isRequested bool
-	lastError   error
+	// awaitsGrowth is set while the memtable is too small for a pause to start a checkpoint, so that no timer looks for one.
+	awaitsGrowth bool
+	lastError    error
 	// finished is closed and replaced at the end of each attempt.
 	finished chan struct{}
 }
@@ -97,13 +99,18 @@ func (c *checkpointer) isDueLocked() bool {
 	return memtable.chunkedBlockCount > 0 || float64(memtable.memorySize-minSize) > c.thresholdFraction*float64(maxSize-minSize)
 }
 
-// notifyRecordLocked is called after a record joins the memtable. It wakes the goroutine at most twice per checkpoint.
+// notifyRecordLocked is called after a record joins the memtable. It wakes the goroutine at most three times per checkpoint.
 func (c *checkpointer) notifyRecordLocked(isFirstRecord bool) {
 	if !c.isRequested && c.isDueLocked() {
 		c.requestCheckpointLocked()
-	} else if isFirstRecord {
+	} else if isFirstRecord || c.awaitsGrowth && !c.isSmallLocked() {
+		c.awaitsGrowth = false
 		channels.Notify(c.wake)
 	}
+}
+
+func (c *checkpointer) isSmallLocked() bool {
+	return c.state.memtable.memorySize < min(c.manager.limits.IdleCheckpointSize, c.getThreshold())
 }
 
 func (c *checkpointer) requestCheckpointLocked() {
@@ -126,7 +133,7 @@ func (c *checkpointer) runCheckpoints() {
 				c.manager.logger.Warn("checkpoint failed and will be retried", "database", c.name, "error", err)
 			}
 			select {
-			case <-c.startTimer(delay):
+			case <-time.After(c.drawDelay(delay)):
 			case <-c.stopCtx.Done():
 				return
 			}
@@ -134,41 +141,47 @@ func (c *checkpointer) runCheckpoints() {
 	}
 }
 
-func (c *checkpointer) startTimer(meanDelay time.Duration) <-chan time.Time {
+func (c *checkpointer) drawDelay(meanDelay time.Duration) time.Duration {
 	c.state.mutex.Lock()
 	defer c.state.mutex.Unlock()
-	return time.After(time.Duration((0.5 + c.random.Float64()) * float64(meanDelay)))
+	return time.Duration((0.5 + c.random.Float64()) * float64(meanDelay))
+}
+
+// startAgeTimer ends at a multiple of timing.CheckpointAlignment, so that the checkpoints of idle volumes share wake-ups and flushes.
+func (c *checkpointer) startAgeTimer() <-chan time.Time {
+	delay := c.drawDelay(timing.CheckpointIntervalCount * timing.CheckpointIdleInterval)
+	return time.After(delay - (time.Since(c.manager.startTime)+delay)%timing.CheckpointAlignment)
 }
 
 // waitUntilDue waits until the memtable is large, idle or old. It returns false if the volume is closed first.
 func (c *checkpointer) waitUntilDue() bool {
-	var timer <-chan time.Time
+	var idleTimer, ageTimer <-chan time.Time
 	var timerLSN uint64
-	// The sum of the timers alone varies too little: volumes that start together would stay in step for minutes.
-	c.state.mutex.Lock()
-	intervalLimit := (timing.CheckpointIntervalCount+1)/2 + c.random.IntN(timing.CheckpointIntervalCount)
-	c.state.mutex.Unlock()
-	for intervalCount := 0; !c.isClosed.Load(); {
+	for !c.isClosed.Load() {
 		c.state.mutex.Lock()
-		isRequested, isEmpty, lsn := c.isRequested, c.state.memtable.isEmpty(), c.state.memtable.head.LSN
-		isSmall := c.state.memtable.memorySize < min(c.manager.limits.IdleCheckpointSize, c.getThreshold())
+		isRequested, isEmpty, isSmall, lsn := c.isRequested, c.state.memtable.isEmpty(), c.isSmallLocked(), c.state.memtable.head.LSN
+		c.awaitsGrowth = isSmall
 		c.state.mutex.Unlock()
 		if isRequested {
 			return true
 		}
-		if timer == nil && !isEmpty {
-			if lsn == timerLSN && !isSmall || intervalCount == intervalLimit {
+		if ageTimer == nil && !isEmpty {
+			ageTimer = c.startAgeTimer()
+		}
+		if idleTimer == nil && !isEmpty && !isSmall {
+			if lsn == timerLSN {
 				return true
 			}
-			timer, timerLSN = c.startTimer(timing.CheckpointIdleInterval), lsn
+			idleTimer, timerLSN = time.After(c.drawDelay(timing.CheckpointIdleInterval)), lsn
 		}
 		select {
 		case <-c.wake:
 		case <-c.session.GetCheckpointRequests():
 			return true
-		case <-timer:
-			timer = nil
-			intervalCount++
+		case <-ageTimer:
+			return true
+		case <-idleTimer:
+			idleTimer = nil
 		case <-c.stopCtx.Done():
 		}
 	}

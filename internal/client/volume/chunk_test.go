@@ -44,7 +44,7 @@ func countChunkReads(t *testing.T, successor *Volume, read func() error) (count 
 
 func TestScatteredPrefetchDownloadsNoChunk(t *testing.T) {
 	runWithChunks(t, func(t *testing.T, successor *Volume, scattered blockset.Set) {
-		require.Zero(t, countChunkReads(t, successor, func() error { return successor.reader.readAhead.prefetchBlocks(scattered) }))
+		require.Zero(t, countChunkReads(t, successor, func() error { return successor.reader.PrefetchBlocks(scattered) }))
 	})
 }
 
@@ -54,7 +54,7 @@ func TestOnlyReadOnDemandDownloadsChunkWithoutSlot(t *testing.T) {
 		require.NoError(t, manager.chunkReadSlots.Acquire(t.Context(), manager.limits.TransferCount))
 		defer manager.chunkReadSlots.Release(manager.limits.TransferCount)
 		require.Zero(t, countChunkReads(t, successor, func() error {
-			return successor.reader.readAhead.prefetchBlocks(blockset.Set{Range: blockset.Range{First: 0, End: 8}})
+			return successor.reader.PrefetchBlocks(blockset.Set{Range: blockset.Range{First: 0, End: 8}})
 		}))
 		require.Equal(t, 1, countChunkReads(t, successor, func() error { return successor.reader.readUncached(make([]byte, blockSize), 0) }))
 	})

@@ -94,7 +94,7 @@ func (v *Volume) EndRead() { v.follower.EndRead() }
 
 func (v *Volume) closeReader() {
 	v.cancel()
-	v.reader.readAhead.waitForRequests()
+	v.reader.readAhead.WaitForRequests()
 	v.state.releaseResources()
 	v.follower.ReleasePins()
 }

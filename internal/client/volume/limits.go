@@ -16,10 +16,9 @@ const (
 	// Without a configured budget the cache grows to cacheSizePerVolume for each open volume, twice SQLite's default
 	// page cache. A page that only SQLite has cached is logged whole; see journal/client-cache.md.
 	cacheSizePerVolume = 4 << 20
-	// The open volumes grow it to at most maxVolumeCacheSize, and misses to maxDefaultCacheSize; see cacheSizer.
-	maxVolumeCacheSize  = 1 << 30
-	maxDefaultCacheSize = 8 << 30
-	// memoryDivisor is the least ratio of the memory of the machine or the cgroup to a default budget, and to a default cache.
+	// The open volumes grow it to at most maxVolumeCacheSize, and misses further; see cacheSizer.
+	maxVolumeCacheSize = 1 << 30
+	// memoryDivisor is the least ratio of the memory of the machine or the cgroup to a default budget.
 	memoryDivisor = 4
 )
 
@@ -56,9 +55,12 @@ type Limits struct {
 	TransferCount int64
 }
 
+// getSharedSize returns the part of the budget that the cache and the memtables divide between them.
+func (l *Limits) getSharedSize() int64 { return l.CacheSize + l.TotalMemtableSize }
+
 // ComputeDefaults returns the memory budget and the maximum cache size for a machine or cgroup with memorySize bytes.
 func ComputeDefaults(memorySize int64) (budget, maxCacheSize int64) {
-	return min(DefaultMemoryBudget, memorySize/memoryDivisor), min(maxDefaultCacheSize, memorySize/memoryDivisor)
+	return min(DefaultMemoryBudget, memorySize/memoryDivisor), memorySize / 2 / (surplusFactor + 1) * surplusFactor
 }
 
 // ComputeLimits returns the limits for a memory budget in bytes.

@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/readahead"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
-	"github.com/pumice-fleetworks/picket/internal/platform/dutycycle"
 	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -49,6 +48,7 @@ type Manager struct {
 	logger             *slog.Logger
 	temporaryDirectory string
 	limits             Limits
+	startTime          time.Time
 
 	getCache        func() (*blockcache.Cache, error)
 	cacheSizer      cacheSizer
@@ -60,11 +60,9 @@ type Manager struct {
 	partBuffers channels.FreeList
 	slabPools   slabPools
 
-	bufferedBlocks                                            *semaphore.Weighted
-	uploadSlots, batchSlots, readAheadSlots                   *semaphore.Weighted
-	pageReadSlots, neighborSlots, warmupSlots, chunkReadSlots *semaphore.Weighted
-	neighborLimiter                                           *rate.Limiter
-	prefetchPacer                                             prefetchPacer
+	bufferedBlocks                          *semaphore.Weighted
+	uploadSlots, batchSlots, chunkReadSlots *semaphore.Weighted
+	readAhead                               *readahead.Pool
 	// batchQueue admits one batch of an open volume at a time to the wait for batchSlots.
 	batchQueue *semaphore.Weighted
 	// memtableSize is the memory of all memtables and large records in flight, and memtableCount the number that are not empty.
@@ -99,20 +97,19 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		limits = ComputeLimits(options.MemoryBudget)
 		limits.MaxCacheSize = options.MaxCacheSize
 	}
-	getCommitCount := func() int64 { return 0 }
-	if client != nil {
-		getCommitCount = client.GetSmallRecordCount
-	}
 	createCache := blockcache.New
 	if options.SharesCache {
 		createCache = blockcache.NewShared
 	}
-	return &Manager{
-		client:              client,
-		logger:              cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		temporaryDirectory:  options.TemporaryDirectory,
-		limits:              limits,
-		getCache:            sync.OnceValues(func() (*blockcache.Cache, error) { return createCache(limits.CacheSize, limits.MaxCacheSize) }),
+	m := &Manager{
+		client:             client,
+		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		temporaryDirectory: options.TemporaryDirectory,
+		limits:             limits,
+		startTime:          time.Now(),
+		getCache: sync.OnceValues(func() (*blockcache.Cache, error) {
+			return createCache(limits.CacheSize, max(limits.MaxCacheSize, limits.getSharedSize()))
+		}),
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
 		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
 		partBuffers:         make(channels.FreeList, 2*limits.TransferCount),
@@ -121,16 +118,14 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		uploadSlots:         semaphore.NewWeighted(limits.TransferCount),
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
 		batchQueue:          semaphore.NewWeighted(1),
-		readAheadSlots:      semaphore.NewWeighted(2 * limits.TransferCount),
 		chunkReadSlots:      semaphore.NewWeighted(limits.TransferCount),
-		pageReadSlots:       semaphore.NewWeighted(maxPageReadCount),
-		neighborSlots:       semaphore.NewWeighted(maxNeighborRequestCount),
-		warmupSlots:         semaphore.NewWeighted(maxWarmupRequestCount),
-		neighborLimiter:     rate.NewLimiter(neighborBlockRate, neighborBlockBurst),
-		prefetchPacer:       prefetchPacer{getCommitCount: getCommitCount, limiter: dutycycle.NewLimiter(prefetchPauseFactor)},
-		cacheSizer:          cacheSizer{readMemory: sysmemory.ReadStatus},
 		closedVolumesByName: map[string]*list.Element{},
 	}
+	m.cacheSizer.initialize(m)
+	if m.readAhead = readahead.NewPool(2*limits.TransferCount, limits.TransferBlockCount, m.logger); client != nil {
+		m.readAhead.GetCommitCount = client.GetSmallRecordCount
+	}
+	return m
 }
 
 // Open takes the lease of the database called name.
@@ -161,6 +156,7 @@ func (m *Manager) Close() {
 		return
 	}
 	m.isClosed = true
+	m.cacheSizer.stopChecks()
 	if cache, err := m.getCache(); err == nil {
 		if err := cache.Close(); err != nil {
 			m.logger.Warn("cannot free the block cache", "error", err)
@@ -172,8 +168,8 @@ func (m *Manager) Close() {
 func (m *Manager) adjustOpenCount(cache *blockcache.Cache, difference int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if openCount := m.openCount.Add(difference); !m.isClosed {
-		cache.Grow(min(openCount*cacheSizePerVolume, maxVolumeCacheSize))
+	if m.openCount.Add(difference); !m.isClosed {
+		cache.Grow(m.cacheSizer.getMinSize())
 	}
 }
 

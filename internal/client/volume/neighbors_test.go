@@ -8,15 +8,23 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const coldBlockCount = 8192
 
+// These repeat the limits of package readahead.
+const (
+	minScanReadCount      = 4
+	minNeighborMissCount  = 16
+	maxAwaitedExtentCount = 64
+	listedBlockCost       = 2
+	prefetchPauseFactor   = 7
+)
+
 // disableNeighbors exhausts the rate limit of v's process.
-func disableNeighbors(v *Volume) { v.manager.neighborLimiter = rate.NewLimiter(0, 0) }
+func disableNeighbors(v *Volume) { v.manager.readAhead.NeighborLimiter = rate.NewLimiter(0, 0) }
 
 // runWithColdVolumes gives test a function that opens a volume of coldBlockCount blocks in a new process.
 func runWithColdVolumes(t *testing.T, test func(t *testing.T, openVolume func(Limits) *Volume)) {
@@ -58,7 +66,7 @@ func TestNeighborsAreFetchedWithinLimits(t *testing.T) {
 		require.LessOrEqual(t, status.FetchCount-status.CacheMissCount, status.CacheMissCount/2, "at most one extent for two misses")
 
 		v := openVolume(Limits{})
-		v.manager.neighborLimiter = rate.NewLimiter(1, 512)
+		v.manager.readAhead.NeighborLimiter = rate.NewLimiter(1, 512)
 		status = readRandomBlocks(t, v, 300, coldBlockCount)
 		require.Equal(t, status.CacheMissCount+2, status.FetchCount, "the limit of the process")
 
@@ -86,37 +94,8 @@ func TestTakeoverFetchesRecentlyChangedBlocks(t *testing.T) {
 		require.LessOrEqual(t, status.FetchCount, uint64(minNeighborMissCount+8), "two requests for each shard")
 
 		v := openVolume(limits)
-		v.manager.neighborLimiter = rate.NewLimiter(1, wire.MaxListedBlockCount*listedBlockCost)
+		v.manager.readAhead.NeighborLimiter = rate.NewLimiter(1, wire.MaxListedBlockCount*listedBlockCost)
 		status = readRandomBlocks(t, v, minNeighborMissCount, coldBlockCount)
 		require.EqualValues(t, minNeighborMissCount+wire.MaxListedBlockCount, status.FetchedBlockCount, "the limit of the process")
 	})
-}
-
-func TestCacheGrowsWithMissesWhileMemoryIsAvailable(t *testing.T) {
-	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
-		const memorySize, processCount = 128 << 20, 4
-		limits := ComputeLimits(4 << 20)
-		limits.CacheSize, limits.MaxCacheSize = cacheSizePerVolume, memorySize
-		v := openVolume(limits)
-		checkContent(t, v, generateBytes(1, coldBlockCount*blockSize))
-		require.Equal(t, limits.CacheSize, v.state.cache.GetSize(), "a scan")
-
-		var otherSize int64
-		for processIndex := range processCount {
-			v = openVolume(limits)
-			v.manager.cacheSizer.readMemory = func() sysmemory.Status {
-				return sysmemory.Status{TotalSize: memorySize, AvailableSize: memorySize - otherSize - v.state.cache.GetSize()}
-			}
-			readRandomBlocks(t, v, coldBlockCount, coldBlockCount)
-			if otherSize += v.state.cache.GetSize(); processIndex == 0 {
-				require.InEpsilon(t, coldBlockCount*blockSize, otherSize, 0.5)
-			}
-		}
-		require.LessOrEqual(t, otherSize, memorySize/2+processCount*limits.CacheSize)
-	})
-}
-
-func TestDefaultsFitSmallMemory(t *testing.T) {
-	budget, maxCacheSize := ComputeDefaults(256 << 20)
-	require.Equal(t, []int64{64 << 20, 64 << 20}, []int64{budget, maxCacheSize})
 }

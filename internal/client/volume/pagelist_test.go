@@ -23,7 +23,7 @@ func runWithScatteredPages(t *testing.T, pageSize int, test func(t *testing.T, v
 			pages = append(pages, uint32(index))
 		}
 		v = takeOverVolume(t, cluster)
-		v.AddPageList(pageSize, func(indexes []uint32) []uint32 { return append(indexes, pages...) })
+		v.GetReadAhead().AddPageList(pageSize, func(indexes []uint32) []uint32 { return append(indexes, pages...) })
 		test(t, v, pages, func(index uint32) {
 			page, offset := make([]byte, pageSize), int(index)*pageSize
 			if _, err := v.ReadAt(page, int64(offset)); err != nil || !bytes.Equal(page, content[offset:][:pageSize]) {
@@ -85,7 +85,7 @@ func TestPointReadsInPageListDoNotReadAhead(t *testing.T) {
 func TestPageListMayExceedVolume(t *testing.T) {
 	runWithScatteredPages(t, 2*blockSize, func(t *testing.T, v *Volume, pages []uint32, readPage func(uint32)) {
 		valid := pages[:minScanReadCount]
-		v.AddPageList(2*blockSize, func(indexes []uint32) []uint32 { return append(append(indexes, valid...), 1<<20, 1<<32-1) })
+		v.GetReadAhead().AddPageList(2*blockSize, func(indexes []uint32) []uint32 { return append(append(indexes, valid...), 1<<20, 1<<32-1) })
 		for _, index := range valid {
 			readPage(index)
 		}

@@ -17,7 +17,7 @@ func TestLargePrefetchIsPacedBesideCommits(t *testing.T) {
 			v := openVolume(limits)
 			v.session.(*modelSession).replyLatency = replyLatency
 			var commitCount int64
-			v.manager.prefetchPacer.getCommitCount = func() int64 {
+			v.manager.readAhead.GetCommitCount = func() int64 {
 				commitCount += commitsPerMiss
 				return commitCount
 			}

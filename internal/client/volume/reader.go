@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
+	"github.com/pumice-fleetworks/picket/internal/client/readahead"
 )
 
 // headBlockCount is the size of a fetch from block 0. The header is read first, and the roots of the first tables follow it.
@@ -15,12 +16,12 @@ const headBlockCount = 4
 type reader struct {
 	*database
 	state     *committedState
-	readAhead readAhead
+	readAhead *readahead.Tracker
 }
 
 func newReader(d *database, state *committedState) *reader {
 	r := &reader{database: d, state: state}
-	r.readAhead = readAhead{database: d, state: state, reader: r, warmupBlocks: state.memtable.listChangedBlocks()}
+	r.readAhead = d.manager.readAhead.NewTracker(readahead.Options{Source: r, Name: d.name, Layout: d.layout, Meter: &d.meter, ChangedBlocks: state.memtable.listChangedBlocks()})
 	return r
 }
 
@@ -70,7 +71,7 @@ func (r *reader) fetchSegments(missing []segment, mode fetchMode) error {
 func (r *reader) readCached(part segment, awaitsRequests *bool) bool {
 	key := r.state.getKey(part.block)
 	priority, isFound := r.state.cache.Visit(key, part.copyFrom)
-	if !isFound && *awaitsRequests && r.readAhead.waitForBlock(part.block) {
+	if !isFound && *awaitsRequests && r.readAhead.WaitForBlock(part.block) {
 		priority, isFound = r.state.cache.Visit(key, part.copyFrom)
 		*awaitsRequests = isFound
 	}
@@ -80,7 +81,7 @@ func (r *reader) readCached(part segment, awaitsRequests *bool) bool {
 	}
 	r.counters.cacheHits.Add(1)
 	if priority == blockcache.Prefetched {
-		r.readAhead.recordPrefetchedRead(part.block)
+		r.readAhead.RecordPrefetchedRead(part.block)
 	}
 	return true
 }
@@ -91,8 +92,8 @@ func (r *reader) readMissing(parts []segment, mode fetchMode) error {
 	missed := blockset.Range{First: parts[0].block, End: parts[0].block + uint64(len(parts))}
 	blocks := missed
 	if mode != fetchUncached {
-		blocks = r.readAhead.recordMiss(missed)
-		defer r.readAhead.waitForHotBlocks()
+		blocks = r.readAhead.RecordMiss(missed)
+		defer r.readAhead.WaitForHotBlocks()
 	}
 	for _, part := range parts {
 		clear(part.data) // A concurrent commit can truncate the block.

@@ -36,22 +36,6 @@ func (c *counters) countCacheHits() uint64 {
 // GetCache returns the block cache of all volumes. It cannot fail once a volume has been opened.
 func (m *Manager) GetCache() (*blockcache.Cache, error) { return m.getCache() }
 
-// PeekAt reports whether it has filled p from the cache alone. It counts as no read.
-func (v *Volume) PeekAt(p []byte, offset int64) bool {
-	for part := range splitSegments(p, offset) {
-		if !v.state.cache.Inspect(v.state.getKey(part.block), part.copyFrom) {
-			return false
-		}
-	}
-	return true
-}
-
-// ReportPrefetchedRead continues read-ahead after the first read of a prefetched block through SharedState.
-// It returns the window in blocks of the sequential scan that the read continues, or 0.
-func (v *Volume) ReportPrefetchedRead(block uint64) (windowBlockCount int) {
-	return v.reader.readAhead.recordPrefetchedRead(block)
-}
-
 // GetLeaseDuration requires that a volume has been opened.
 func (m *Manager) GetLeaseDuration() time.Duration {
 	return m.GetDefaultLockTimeout() - timing.OperationTimeout

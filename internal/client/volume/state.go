@@ -97,7 +97,7 @@ func (s *committedState) countBlocks() uint64 { return placement.CountBlocks(uin
 
 // accountMemtable tells the manager that the memtable's memory changed from previousSize to size.
 func (s *committedState) accountMemtable(previousSize, size int64) {
-	s.manager.memtableSize.Add(size - previousSize)
+	s.manager.cacheSizer.observeMemtableSize(s.manager.memtableSize.Add(size - previousSize))
 	if change := min(size, 1) - min(previousSize, 1); change != 0 {
 		s.manager.memtableCount.Add(change)
 	}

@@ -108,7 +108,7 @@ func (v *Volume) Exists() bool {
 // DropCache makes the volume's cached blocks unreachable, so that the next reads go to the cluster.
 func (v *Volume) DropCache() {
 	v.state.dropCache()
-	v.reader.readAhead.forgetMisses()
+	v.reader.readAhead.ForgetMisses()
 }
 
 // CheckLease returns nil if this volume owns the database, so that its reads are current.
@@ -149,7 +149,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	}
 	drainErr := v.drainMemtable(ctx)
 	v.cancel()
-	v.reader.readAhead.waitForRequests()
+	v.reader.readAhead.WaitForRequests()
 
 	final, head := v.state.releaseResources()
 	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.state.namespace.Load(), position: v.session.MoveLogHome(head)})
@@ -188,12 +188,6 @@ func (v *Volume) ReadAt(p []byte, offset int64) (int, error) {
 // from the cluster, and neither reads ahead nor caches, so the caller should overlap its calls.
 func (v *Volume) ReadUncached(p []byte, offset int64) (int, error) {
 	return readBelowSize(p, offset, v.state.getSize(), v.reader.readUncached)
-}
-
-// AddPageList enables read-ahead for scattered pages of pageSize bytes, such as the children of a B-tree
-// node. appendIndexes appends their offsets in units of pageSize. A wrong list only wastes requests.
-func (v *Volume) AddPageList(pageSize int, appendIndexes func([]uint32) []uint32) {
-	v.reader.readAhead.addPageList(pageSize, appendIndexes)
 }
 
 // Begin starts a transaction. It rolls back the previous one if that is still open.

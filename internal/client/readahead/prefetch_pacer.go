@@ -1,4 +1,4 @@
-package volume
+package readahead
 
 import (
 	"sync/atomic"
@@ -19,17 +19,14 @@ const (
 // prefetchPacer spaces the requests that load a large working set while the process mostly commits.
 // Their replies would otherwise queue in front of every acknowledgement. A later miss resumes the queue, so it needs no timer.
 type prefetchPacer struct {
-	// getCommitCount returns the number of small commits of the process so far.
-	getCommitCount func() int64
-	// lastCommitCount is that number at the latest miss.
+	// lastCommitCount is the result of Pool.GetCommitCount at the latest miss.
 	lastCommitCount atomic.Int64
 	// scaledCommitsPerMiss is missSmoothing times the moving average. It may lose a concurrent update.
 	scaledCommitsPerMiss atomic.Int64
 	limiter              *dutycycle.Limiter
 }
 
-func (p *prefetchPacer) countMiss() {
-	commitCount := p.getCommitCount()
+func (p *prefetchPacer) countMiss(commitCount int64) {
 	// The limit lets a few consecutive misses outweigh a long time without any.
 	increase := min(max(commitCount-p.lastCommitCount.Swap(commitCount), 0), missSmoothing*minPacedCommitsPerMiss)
 	scaled := p.scaledCommitsPerMiss.Load()

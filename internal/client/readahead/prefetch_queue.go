@@ -1,4 +1,4 @@
-package volume
+package readahead
 
 import (
 	"slices"
@@ -13,11 +13,11 @@ import (
 const listedBlockCost = 2
 
 // groupMissingBlocksLocked returns the requests for those of blocks that are neither cached nor requested. It modifies blocks.
-func (r *readAhead) groupMissingBlocksLocked(blocks []uint64) (sets []blockset.Set) {
+func (r *Tracker) groupMissingBlocksLocked(blocks []uint64) (sets []blockset.Set) {
 	slices.Sort(blocks)
-	blocksByShard := make([][]uint64, r.layout.ShardCount)
+	blocksByShard := make([][]uint64, r.Layout.ShardCount)
 	for _, block := range slices.Compact(blocks) {
-		if shard := r.layout.GetShard(block); block < r.state.countBlocks() && !r.isCachedOrRequestedLocked(block) {
+		if shard := r.Layout.GetShard(block); block < r.Source.CountBlocks() && !r.isCachedOrRequestedLocked(block) {
 			blocksByShard[shard] = append(blocksByShard[shard], block)
 		}
 	}
@@ -29,11 +29,11 @@ func (r *readAhead) groupMissingBlocksLocked(blocks []uint64) (sets []blockset.S
 	return sets
 }
 
-// prefetchQueue holds speculative requests until admitPrefetchLocked allows them. readAhead.mutex guards it.
+// prefetchQueue holds speculative requests until admitPrefetchLocked allows them. Tracker.mutex guards it.
 type prefetchQueue []blockset.Set
 
 // resumeQueueLocked starts as many of the requests as slots allows. Each that succeeds is followed by the next.
-func (r *readAhead) resumeQueueLocked(queue *prefetchQueue, slots *semaphore.Weighted) {
+func (r *Tracker) resumeQueueLocked(queue *prefetchQueue, slots *semaphore.Weighted) {
 	for len(*queue) > 0 && slots.TryAcquire(1) {
 		request := r.takeRequestLocked(queue)
 		if request == nil {
@@ -44,7 +44,7 @@ func (r *readAhead) resumeQueueLocked(queue *prefetchQueue, slots *semaphore.Wei
 	}
 }
 
-func (r *readAhead) runQueue(queue *prefetchQueue, request *readAheadRequest, slots *semaphore.Weighted) {
+func (r *Tracker) runQueue(queue *prefetchQueue, request *pendingRequest, slots *semaphore.Weighted) {
 	defer slots.Release(1)
 	for request != nil {
 		isFetched := r.fetchRequest(request)
@@ -58,7 +58,7 @@ func (r *readAhead) runQueue(queue *prefetchQueue, request *readAheadRequest, sl
 }
 
 // takeRequestLocked returns nil if queue is empty, or the limits allow no request now.
-func (r *readAhead) takeRequestLocked(queue *prefetchQueue) *readAheadRequest {
+func (r *Tracker) takeRequestLocked(queue *prefetchQueue) *pendingRequest {
 	if len(*queue) == 0 {
 		return nil
 	}
@@ -69,8 +69,8 @@ func (r *readAhead) takeRequestLocked(queue *prefetchQueue) *readAheadRequest {
 	}
 	admitRequest := func() bool { return r.admitPrefetchLocked(blocks.GetCount(), cost) }
 	isBypassed := blocks.List == nil && len(r.misses.countsByExtent) > maxAwaitedExtentCount
-	isPaced := isBypassed && r.manager.prefetchPacer.isActive()
-	if isPaced && !r.manager.prefetchPacer.limiter.TryStart(admitRequest) || !isPaced && !admitRequest() {
+	isPaced := isBypassed && r.pool.prefetchPacer.isActive()
+	if isPaced && !r.pool.prefetchPacer.limiter.TryStart(admitRequest) || !isPaced && !admitRequest() {
 		return nil
 	}
 	*queue = (*queue)[1:]

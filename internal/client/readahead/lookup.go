@@ -1,4 +1,4 @@
-package volume
+package readahead
 
 import (
 	"slices"
@@ -16,21 +16,21 @@ const (
 
 // StartLookup runs lookUp in the background, unless the process has too many prefetches in flight. It is
 // for reads that depend on each other, such as the descent of a B-tree, and that use FetchPages.
-func (v *Volume) StartLookup(lookUp func()) (isStarted bool) {
-	if !v.manager.pageReadSlots.TryAcquire(1) {
+func (r *Tracker) StartLookup(lookUp func()) (isStarted bool) {
+	if !r.pool.pageReadSlots.TryAcquire(1) {
 		return false
 	}
 	go func() {
-		defer v.manager.pageReadSlots.Release(1)
-		defer panics.Recover(func(err error) { v.manager.logger.Warn("lookup failed", "database", v.name, "error", err) })
+		defer r.pool.pageReadSlots.Release(1)
+		defer panics.Recover(func(err error) { r.pool.logger.Warn("lookup failed", "database", r.Name, "error", err) })
 		lookUp()
 	}()
 	return true
 }
 
 // GetLookupWindow returns the number of pages of pageSize bytes that a scan may keep prefetched.
-func (v *Volume) GetLookupWindow(pageSize int) int {
-	return min(maxLookupWindow, v.reader.readAhead.getCacheShare()/max(pageSize/blockSize, 1))
+func (r *Tracker) GetLookupWindow(pageSize int) int {
+	return min(maxLookupWindow, r.getCacheShare()/max(pageSize/blockSize, 1))
 }
 
 // listPageBlocks returns the blocks of the pages at pageIndexes.
@@ -45,28 +45,25 @@ func listPageBlocks(pageSize int, pageIndexes []uint32) []uint64 {
 }
 
 // FetchPages reads pages ahead, with few requests for each shard, and waits until those have ended.
-func (v *Volume) FetchPages(pageSize int, pageIndexes []uint32) {
-	r, blocks := &v.reader.readAhead, listPageBlocks(pageSize, pageIndexes)
+func (r *Tracker) FetchPages(pageSize int, pageIndexes []uint32) {
+	blocks := listPageBlocks(pageSize, pageIndexes)
 	r.mutex.Lock()
 	for _, missing := range r.groupMissingBlocksLocked(slices.Clone(blocks)) {
-		if slots := v.manager.pageReadSlots; !v.isClosed.Load() && slots.TryAcquire(1) {
-			go r.runReadAhead(r.addRequestLocked(missing), slots)
-		}
+		r.startScanRequestLocked(missing, r.pool.pageReadSlots)
 	}
 	r.mutex.Unlock()
 	for _, block := range blocks {
-		r.waitForBlock(block)
+		r.WaitForBlock(block)
 	}
 }
 
 // QueuePages fetches pages that may be read later, in the background and as far as the cache has room.
-func (v *Volume) QueuePages(pageSize int, pageIndexes []uint32) {
-	v.reader.readAhead.queueBlocks(listPageBlocks(pageSize, pageIndexes))
+func (r *Tracker) QueuePages(pageSize int, pageIndexes []uint32) {
+	r.queueBlocks(listPageBlocks(pageSize, pageIndexes))
 }
 
 // StartPrefetch requests the first blocks of size bytes at offset, which the caller is about to read in order.
-func (v *Volume) StartPrefetch(offset, size int64) {
-	r := &v.reader.readAhead
+func (r *Tracker) StartPrefetch(offset, size int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	first := uint64(offset / blockSize)
@@ -74,9 +71,12 @@ func (v *Volume) StartPrefetch(offset, size int64) {
 	if expectedEnd := uint64(offset+size+blockSize-1) / blockSize; expectedEnd <= end {
 		r.expectedBlocks, end = blockset.Range{First: first, End: expectedEnd}, expectedEnd
 	}
-	for block := first; block < end && !v.isClosed.Load(); block = v.findTransfer(block).End {
+	for block := first; block < end; block = r.findTransfer(block).End {
 		if !r.isCachedOrRequestedLocked(block) {
-			r.startReadAheadLocked(blockset.Range{First: block, End: min(end, v.findTransfer(block).End)}, v.manager.readAheadSlots)
+			r.startScanRequestLocked(blockset.Set{Range: blockset.Range{First: block, End: min(end, r.findTransfer(block).End)}}, r.pool.scanSlots)
 		}
 	}
 }
+
+// PeekAt reports whether it has filled p from the cache alone. It counts as no read.
+func (r *Tracker) PeekAt(p []byte, offset int64) bool { return r.Source.PeekAt(p, offset) }

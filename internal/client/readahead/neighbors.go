@@ -1,4 +1,4 @@
-package volume
+package readahead
 
 import (
 	"time"
@@ -74,15 +74,15 @@ func (h *missHistory) isDense() bool {
 }
 
 // fetchNeighborsLocked records a miss of block whose request has blockCount blocks, and starts the speculative requests that are due.
-func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
-	r.manager.prefetchPacer.countMiss()
+func (r *Tracker) fetchNeighborsLocked(block uint64, blockCount int) {
+	r.pool.prefetchPacer.countMiss(r.pool.GetCommitCount())
 	history, extent := &r.misses, r.findTransfer(block)
 	isAscending := extent.First > 0 && extent.First == history.lookaheadEnd
 	isHot := history.countMiss(extent, min(blockCount, maxMissWeight))
 	if history.missCount++; history.missCount < minNeighborMissCount {
 		return
 	}
-	r.manager.cacheSizer.reserveBlocks(r.state.cache, blockCount, 0)
+	r.Source.ReserveBlocks(blockCount, 0)
 	history.lookaheadEnd = 0
 	for index := 0; index == 0 && isHot || isAscending && index <= extentLookahead; index++ {
 		r.queueExtentLocked(extent)
@@ -94,28 +94,28 @@ func (r *readAhead) fetchNeighborsLocked(block uint64, blockCount int) {
 		}
 		history.candidates, history.lookaheadEnd = nil, max(history.lookaheadEnd, history.lastExtent.End)
 	}
-	r.resumeQueueLocked(&history.queue, r.manager.neighborSlots)
+	r.resumeQueueLocked(&history.queue, r.pool.neighborSlots)
 	r.startWarmupLocked()
-	r.resumeQueueLocked(&r.scatteredQueue, r.manager.warmupSlots)
+	r.resumeQueueLocked(&r.scatteredQueue, r.pool.warmupSlots)
 }
 
-func (r *readAhead) queueExtentLocked(extent blockset.Range) {
+func (r *Tracker) queueExtentLocked(extent blockset.Range) {
 	history := &r.misses
-	if extent.End = min(extent.End, r.state.countBlocks()); extent.First < extent.End && history.countsByExtent[extent.First] < hotExtentMissCount {
+	if extent.End = min(extent.End, r.Source.CountBlocks()); extent.First < extent.End && history.countsByExtent[extent.First] < hotExtentMissCount {
 		history.countsByExtent[extent.First], history.queue = hotExtentMissCount, append(history.queue, blockset.Set{Range: extent})
 	}
 }
 
 // admitPrefetchLocked takes cost from the rate limit of the process, if the cache has room for blockCount blocks. In a full cache
 // a volume may fill its share of the probation queue once, because the process that takes a database over has usually run for long.
-func (r *readAhead) admitPrefetchLocked(blockCount, cost int) bool {
-	m, now, pendingCount := r.manager, time.Now(), 0
+func (r *Tracker) admitPrefetchLocked(blockCount, cost int) bool {
+	m, now, pendingCount := r.pool, time.Now(), 0
 	for _, request := range r.requests {
 		pendingCount += request.blocks.GetCount()
 	}
-	isAdmitted := !r.isClosed.Load() && m.neighborLimiter.TokensAt(now) >= float64(cost) &&
-		(m.cacheSizer.reserveBlocks(r.state.cache, blockCount, pendingCount) || r.misses.requestedBlockCount+blockCount <= r.getCacheShare()) &&
-		m.neighborLimiter.AllowN(now, cost)
+	isAdmitted := !r.Source.IsClosed() && m.NeighborLimiter.TokensAt(now) >= float64(cost) &&
+		(r.Source.ReserveBlocks(blockCount, pendingCount) || r.misses.requestedBlockCount+blockCount <= r.getCacheShare()) &&
+		m.NeighborLimiter.AllowN(now, cost)
 	if isAdmitted {
 		r.misses.requestedBlockCount += blockCount
 	}
@@ -123,6 +123,6 @@ func (r *readAhead) admitPrefetchLocked(blockCount, cost int) bool {
 }
 
 // getCacheShare returns the number of prefetched blocks that each open volume can keep in a full cache.
-func (r *readAhead) getCacheShare() int {
-	return r.state.cache.GetProbationBlockCount() / int(max(r.manager.openCount.Load(), 1))
+func (r *Tracker) getCacheShare() int {
+	return r.Source.GetProbationBlockCount() / max(r.Source.CountOpenVolumes(), 1)
 }
