@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -17,10 +18,27 @@ type merger struct {
 	// writesWholeWindows is that of the foldPlan.
 	writesWholeWindows bool
 
-	union    delta.Union
-	unions   []byte
-	sortKeys []uint64
-	merged   []overlayDelta
+	ranges rangeMerger
+	// unions holds the ranges of the elements of merged that combine several deltas.
+	unions []byte
+	merged []overlayDelta
+	// latestLinks has for each slot of a window the link to its newest delta, and previousLinks
+	// for each delta the link to the previous one of its slot. A link is an index plus 1, or 0.
+	latestLinks   [windowSize]int32
+	previousLinks []int32
+}
+
+// rangeMerger is the reusable memory with which the deltas of one block are merged.
+type rangeMerger struct {
+	// merged is the result so far, which may alias an input or buffers[0].
+	merged  []byte
+	buffers [2][]byte
+}
+
+// prependRanges adds ranges that apply before all those in merged. The oldest are mostly the largest, and are so copied only once.
+func (r *rangeMerger) prependRanges(older []byte) {
+	r.merged = delta.AppendMergedRanges(r.buffers[1][:0], older, r.merged)
+	r.buffers[0], r.buffers[1] = r.merged, r.buffers[0]
 }
 
 func newMerger() *merger {
@@ -29,7 +47,7 @@ func newMerger() *merger {
 
 func (s *Store) returnMerger(m *merger) {
 	m.output.file.closeFile()
-	m.output, m.keptRuns = runWriter{buffer: m.output.buffer}, nil
+	m.output, m.keptRuns, m.ranges.merged = runWriter{buffer: m.output.buffer}, nil, nil
 	clear(m.merged[:cap(m.merged)])
 	s.mergers.Put(m)
 }
@@ -67,38 +85,47 @@ func (m *merger) divertDeltas(w *window) error {
 // mergeDeltas sets m.merged to one delta for each slot of w.deltas, in ascending order. It returns the size of their ranges.
 // It fails if one needs an unreadable delta, which the new run file would otherwise replace.
 func (m *merger) mergeDeltas(w *window) (size int, err error) {
-	m.sortKeys, m.merged, m.unions = m.sortKeys[:0], m.merged[:0], m.unions[:0]
+	m.merged, m.unions, m.previousLinks = m.merged[:0], m.unions[:0], m.previousLinks[:0]
+	var present runWindow
 	for index := range w.deltas {
-		m.sortKeys = append(m.sortKeys, uint64(w.deltas[index].slot)<<32|uint64(index))
+		deltaSlot := w.deltas[index].slot
+		m.previousLinks = append(m.previousLinks, m.latestLinks[deltaSlot%windowSize])
+		m.latestLinks[deltaSlot%windowSize] = int32(index + 1)
+		present.addSlot(deltaSlot)
 	}
-	slices.Sort(m.sortKeys)
-	for keys := m.sortKeys; len(keys) > 0; {
-		count := 1
-		for count < len(keys) && keys[count]>>32 == keys[0]>>32 {
-			count++
-		}
-		newest := w.deltas[uint32(keys[count-1])]
-		isDamaged, isUnreadable := newest.Checksum == 0, newest.isUnreadable
-		if count > 1 {
-			for _, key := range keys[:count] {
-				change := &w.deltas[uint32(key)]
-				isDamaged, isUnreadable = isDamaged || change.Checksum == 0, change.isUnreadable || isUnreadable && !change.IsWhole()
-				m.union.AddBlock(change.Block)
+	for wordIndex, word := range present.bitmap {
+		for ; word != 0; word &= word - 1 {
+			latest := &m.latestLinks[wordIndex*64+bits.TrailingZeros64(word)]
+			m.merged = append(m.merged, w.deltas[*latest-1])
+			result := &m.merged[len(m.merged)-1]
+			isDamaged, isUnreadable := m.mergeOlderDeltas(result, w.deltas, m.previousLinks[*latest-1])
+			if *latest = 0; isUnreadable {
+				err = w.wrapReadError(result.slot)
 			}
-			start := len(m.unions)
-			m.unions = m.union.Flush(m.unions)
-			newest.Block, _, _ = delta.SplitBlock(m.unions[start:]) // Flush appends a valid block.
-		}
-		if isUnreadable || isDamaged && !newest.IsWhole() {
-			if isUnreadable {
-				err = w.wrapReadError(newest.slot)
+			if isUnreadable && w.reportsUnreadableBlocks() || !isUnreadable && isDamaged && !result.IsWhole() {
+				w.store.markDamage(w.shard, result.slot)
 			}
-			if !isUnreadable || w.reportsUnreadableBlocks() {
-				m.output.store.markDamage(w.shard, newest.slot)
-			}
+			size += len(result.Ranges)
 		}
-		m.merged, keys = append(m.merged, newest), keys[count:]
-		size += len(newest.Ranges)
 	}
 	return size, err
+}
+
+// mergeOlderDeltas adds the ranges of the deltas from link on to newest. It reports whether any of them is
+// damaged, and whether any is unreadable, without later ones that replace the whole block.
+func (m *merger) mergeOlderDeltas(newest *overlayDelta, deltas []overlayDelta, link int32) (isDamaged, isUnreadable bool) {
+	isDamaged, isUnreadable = newest.Checksum == 0, newest.isUnreadable
+	for m.ranges.merged = newest.Ranges; link != 0; {
+		older := &deltas[link-1]
+		isDamaged = isDamaged || older.Checksum == 0
+		isUnreadable = isUnreadable || older.isUnreadable && !(delta.Block{Ranges: m.ranges.merged}).IsWhole()
+		if link = m.previousLinks[link-1]; link != 0 {
+			m.ranges.prependRanges(older.Ranges)
+		} else {
+			start := len(m.unions)
+			m.unions = delta.AppendMergedRanges(m.unions, older.Ranges, m.ranges.merged)
+			newest.Ranges = m.unions[start:]
+		}
+	}
+	return isDamaged, isUnreadable
 }

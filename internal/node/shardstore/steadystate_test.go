@@ -185,7 +185,13 @@ func measureSteadyState(b *testing.B, mode shardstore.FoldMode, isSkewed bool, c
 			for w, blocks := range contents {
 				for step := range readCount {
 					index := step * 7919 % len(blocks)
-					if result := store.ReadPointBlocks(w.createRead(uint64(index))); result == nil || string(result.Data) != string(blocks[index]) {
+					request := w.createRead(uint64(index))
+					result := store.ReadPointBlocks(request)
+					if result == nil { // A fold has ended during the read.
+						result, err = store.ReadBlocks(request)
+						require.NoError(b, err)
+					}
+					if string(result.Data) != string(blocks[index]) {
 						b.Fatalf("block %d of %s differs from its last commit", index, w.name)
 					}
 				}
