@@ -53,6 +53,7 @@ Markers now differ from each other, so the audit recognizes one by its previous 
 ## Cost and limits
 
 A restarted member cannot prove that it never had a record. So two commits that have both failed can need an operator too.
+A marker omits a record of which its sources have only corrupt or unreadable copies, so that its member still votes.
 While a member is down, a database with such records can be unavailable. A disputed move of the log counts as undecided even if another group has its successor.
 
 ## Tests

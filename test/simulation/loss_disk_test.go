@@ -58,43 +58,45 @@ func (s *scenario) commitBeforeLoss(members string) (newerDisk *memdisk.FileSyst
 	return newerDisk, restoreDisks
 }
 
-// listLossCommands returns the two ways in which an operator gives up the commits of commitBeforeLoss.
-func listLossCommands() map[string]func(s *scenario, restoreDisks func()) {
-	return map[string]func(s *scenario, restoreDisks func()){
+// runLossScenarios calls run after each command has given up the commits on lostDisk, a snapshot of holder, and "N" has been committed.
+func runLossScenarios(t *testing.T, run func(s *scenario, holder *nodeHost, lostDisk *memdisk.FileSystem)) {
+	for name, acceptLoss := range map[string]func(s *scenario, restoreDisks func()){
 		"accepted snapshot": func(s *scenario, restoreDisks func()) { s.acceptRestoredDisks(memberLetters, restoreDisks) },
 		"abandoned disk": func(s *scenario, _ func()) {
 			s.observer.forgetHistory()
 			s.abandonDisks(memberLetters)
 		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				holder := s.getMember('A')
+				lostDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
+				acceptLoss(s, restoreDisks)
+				s.waitForHealth(status.Healthy)
+				s.commitInNewProcess("N")
+				run(s, holder, lostDisk)
+			})
+		})
 	}
 }
 
 func TestDiskFromBeforeALossIsRefused(t *testing.T) {
-	for name, acceptLoss := range listLossCommands() {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				holder := s.getMember('A')
-				newerDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
-				acceptLoss(s, restoreDisks)
-				s.waitForHealth(status.Healthy)
-				s.commitInNewProcess("N")
-				time.Sleep(witnessDelay)
-				holder.cutPower()
-				currentDisk, _ := holder.snapshotDisk()
+	runLossScenarios(t, func(s *scenario, holder *nodeHost, newerDisk *memdisk.FileSystem) {
+		time.Sleep(witnessDelay)
+		holder.cutPower()
+		currentDisk, _ := holder.snapshotDisk()
 
-				holder.replaceDisk(newerDisk)
-				s.requireRefusedStarts(holder)
-				s.requireStoredValue('N')
+		holder.replaceDisk(newerDisk)
+		s.requireRefusedStarts(holder)
+		s.requireStoredValue('N')
 
-				for _, remedy := range []*memdisk.FileSystem{currentDisk, nil} {
-					holder.replaceDisk(remedy)
-					s.requireEqual("refused starts after the remedy", s.countRefusedStarts(holder), 0)
-					s.waitForHealth(status.Healthy)
-					s.requireStoredValue('N')
-				}
-			})
-		})
-	}
+		for _, remedy := range []*memdisk.FileSystem{currentDisk, nil} {
+			holder.replaceDisk(remedy)
+			s.requireEqual("refused starts after the remedy", s.countRefusedStarts(holder), 0)
+			s.waitForHealth(status.Healthy)
+			s.requireStoredValue('N')
+		}
+	})
 }
 
 // copyDisksBeforeRestart returns the function that puts back copies of the disks, which their nodes then recognize as old.

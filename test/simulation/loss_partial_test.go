@@ -47,31 +47,22 @@ func (s *scenario) restoreFiles(destination, source *memdisk.FileSystem, isResto
 
 // One part of A's directory has passed the recovery, and the other has the lost commits.
 func TestPartOfADirectoryFromBeforeALossIsRefused(t *testing.T) {
-	for name, acceptLoss := range listLossCommands() {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				holder := s.getMember('A')
-				lostDisk, restoreDisks := s.commitBeforeLoss(memberLetters)
-				acceptLoss(s, restoreDisks)
-				s.waitForHealth(status.Healthy)
-				s.commitInNewProcess("N")
-				s.requireSuccess("value before the partial restore", s.checkValueOnA())
+	runLossScenarios(t, func(s *scenario, holder *nodeHost, lostDisk *memdisk.FileSystem) {
+		s.requireSuccess("value before the partial restore", s.checkValueOnA())
 
-				holder.cutPower()
-				currentDisk, _ := holder.snapshotDisk()
-				for _, pattern := range []string{"^shards/", "^locks/", "^[^l]"} {
-					mixedDisk := currentDisk.Clone()
-					s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile(pattern).MatchString)
-					holder.replaceDisk(mixedDisk)
-					refusalCount := s.countRefusedStarts(holder)
-					s.requireSuccess("value after the restore of "+pattern, s.checkValueOnA())
-					s.requireEqual("the node refuses the restore of "+pattern, refusalCount > 10, true)
-				}
+		holder.cutPower()
+		currentDisk, _ := holder.snapshotDisk()
+		for _, pattern := range []string{"^shards/", "^locks/", "^[^l]"} {
+			mixedDisk := currentDisk.Clone()
+			s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile(pattern).MatchString)
+			holder.replaceDisk(mixedDisk)
+			refusalCount := s.countRefusedStarts(holder)
+			s.requireSuccess("value after the restore of "+pattern, s.checkValueOnA())
+			s.requireEqual("the node refuses the restore of "+pattern, refusalCount > 10, true)
+		}
 
-				holder.replaceDisk(currentDisk)
-				s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
-				s.waitForHealth(status.Healthy)
-			})
-		})
-	}
+		holder.replaceDisk(currentDisk)
+		s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
+		s.waitForHealth(status.Healthy)
+	})
 }
