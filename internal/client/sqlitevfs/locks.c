@@ -108,7 +108,9 @@ int picket_unlock_database(abi_file *base, int level) {
         picket_resume_exclusive_mode(file);
         picket_reset_virtual_tables(file);
     }
-    return code;
+    // The end of a session has ended the transaction too. After a failed unlock, SQLite would
+    // assume a hot journal, and need an exclusive lock for its next read.
+    return level == ABI_LOCK_NONE && LOAD(*file->session_status) < SESSION_DRAINING ? ABI_OK : code;
 }
 
 int picket_check_reserved_lock(abi_file *base, int *is_reserved) {
