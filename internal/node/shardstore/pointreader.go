@@ -121,7 +121,7 @@ func (p *PointReader) Close() {
 // ReadPointBlocks is a point read that opens the shard's files if necessary, and waits for its result. That may be nil.
 func (s *Store) ReadPointBlocks(request *wire.ReadBlocks) *wire.BlockRange {
 	var result PointResult
-	reader := PointReader{store: s, queue: disk.NewPortableReadQueue(func() {}), mayWait: true}
+	reader := PointReader{store: s, queue: disk.NewPortableReadQueue(nil), mayWait: true}
 	reader.StartRead(request, &result)
 	reader.Close()
 	return result.Blocks

@@ -57,6 +57,7 @@ type portableQueue struct {
 }
 
 // NewPortableReadQueue implements FileSystem.OpenReadQueue for any file system.
+// Without notify, Poll itself waits for the last read, which saves a lone read its goroutine.
 func NewPortableReadQueue(notify func()) ReadQueue {
 	q := &portableQueue{notify: notify}
 	q.hasFinished.L = &q.mutex
@@ -66,8 +67,11 @@ func NewPortableReadQueue(notify func()) ReadQueue {
 func (q *portableQueue) AddRead(read *Read) { q.added = append(q.added, read) }
 
 func (q *portableQueue) Poll(finished []*Read) []*Read {
-	for _, read := range q.added {
-		if read.Size, read.Err = read.File.ReadCachedAt(read.Buffer, read.Offset); read.Err == nil {
+	for index, read := range q.added {
+		if q.notify == nil && index == len(q.added)-1 {
+			read.setResult(read.File.ReadAt(read.Buffer, read.Offset))
+			finished = append(finished, read)
+		} else if read.Size, read.Err = read.File.ReadCachedAt(read.Buffer, read.Offset); read.Err == nil {
 			finished = append(finished, read)
 		} else {
 			q.delegateRead(read)
@@ -108,6 +112,8 @@ func (q *portableQueue) finishRead(read *Read) (next *Read) {
 	q.mutex.Unlock()
 	if isFirst {
 		q.hasFinished.Signal()
+	}
+	if isFirst && q.notify != nil {
 		q.notify()
 	}
 	return next
