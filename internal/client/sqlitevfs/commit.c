@@ -136,7 +136,10 @@ int picket_confirm_commit(picket_file *file) {
     file->has_writes = file->is_deferred = file->is_stored = false;
     if (file->wal != NULL) {
         bool has_partial_frame = file->wal->needs_second_half;
-        return has_partial_frame || file->state->needs_engine
+        // The agent has advanced the snapshot before the session ended.
+        bool is_stored =
+            LOAD(*file->session_status) < SESSION_DRAINING && !picket_has_divergent_index(file);
+        return has_partial_frame || (file->state->needs_engine && !is_stored)
                    ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = has_partial_frame)
                    : ABI_OK;
     }

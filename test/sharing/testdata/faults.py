@@ -25,12 +25,12 @@ def open_connection() -> sqlite3.Connection:
     return sqlite3.connect(f"file:{DATABASE}?vfs=picket&share=host", uri=True, isolation_level=None, timeout=60)
 
 
-def run_transaction(connection: sqlite3.Connection, index: int) -> None:
+def run_transaction(connection: sqlite3.Connection, index: int, unknown_count: int) -> None:
     connection.execute("BEGIN IMMEDIATE")
     for first_row in random.sample(range(0, 100, 2), 8):
         connection.execute("UPDATE item SET n = n + iif(id % 2, 1, -1) WHERE id IN (?1, ?1 + 1)", [first_row])
     [(count,)] = connection.execute("UPDATE worker SET n = n + 1 WHERE id = ? RETURNING n", [index])
-    assert count > acknowledged_counts[index]
+    assert 1 <= count - acknowledged_counts[index] <= 1 + unknown_count
     connection.execute("COMMIT")
     acknowledged_counts[index] = count
     assert connection.execute("SELECT sum(n) FROM item").fetchall() == [(0,)]
@@ -41,12 +41,15 @@ def run_worker(index: int) -> None:
     connection = open_connection()
     assert len(os.listdir("/proc/self/task")) == 2, "expected no Go runtime"
     connection.execute("PRAGMA cache_size=5")
+    unknown_count = int(FAULT == "kill-worker")
     while True:
         try:
-            run_transaction(connection, index)
+            run_transaction(connection, index, unknown_count)
+            unknown_count = 0
         except sqlite3.OperationalError as error:
             assert FAULT != "kill-worker" and error.sqlite_errorcode & 0xFF == sqlite3.SQLITE_IOERR
             error_counts[index] += 1
+            unknown_count += "unknown" in loader.execute("SELECT picket_last_error()").fetchall()[0][0]
             connection.rollback()
 
 
