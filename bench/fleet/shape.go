@@ -18,7 +18,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 )
 
-// largeFlags give 133 databases of 100 MB a block cache of 1%, which is five eighths of the budget.
+// largeFlags give 133 databases of 100 MB a block cache of at least 1%, which is five eighths of the budget.
 // Each of five nodes stores 8 GB, and has a write buffer of 0.13% of that.
 const largeFlags = "databases=133 processes=1 key-skew=0 memory-budget-mib=203 cache-kib=512 write-buffer-mib=9.9 page-cache-percent=5 warmup=1m duration=1m"
 

@@ -110,7 +110,7 @@ func TestJoinPrefetchesInnerRows(t *testing.T) {
 		"purchase CROSS JOIN item ON item.id = item_id CROSS JOIN other ON other.id = other_id AND other.value IS NOT NULL": 2 * rowCount,
 	} {
 		counts := countColdReads(t, cluster, smallBudgetMiB, "joined", "SELECT count(item.value) FROM "+join, fmt.Sprint(rowCount))
-		require.Less(t, counts.MissCount, lookupCount/3)
+		require.Less(t, counts.MissCount, lookupCount/2)
 		require.Less(t, counts.FetchedBlockCount, lookupCount*5/2)
 	}
 	const queryCount = 300

@@ -7,8 +7,8 @@ import (
 // sampleInterval is the number of consecutive blocks of which one is sampled.
 const sampleInterval = 64
 
-// minRepeatedScanCount is the number of the scan from which the cache grows. A single job often reads its data twice, as for a copy and its check.
-const minRepeatedScanCount = 3
+// minRepeatedScanCount is the number of the scan from which the cache grows. One maintenance job often reads its data three times: VACUUM alone does twice.
+const minRepeatedScanCount = 4
 
 // scannedBlocks counts how often scans have fetched each sampled block. It takes 4 KiB for each GiB of the volume.
 type scannedBlocks struct {

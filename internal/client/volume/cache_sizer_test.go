@@ -101,7 +101,7 @@ func TestRepeatedScanIsCachedIfItCanFit(t *testing.T) {
 		scanRepeatedly := func(maxCacheSize int) (lastBlockCount uint64, cacheSize int64) {
 			limits.MaxCacheSize = int64(maxCacheSize)
 			v := openVolume(limits)
-			for range 5 {
+			for range 6 {
 				initialCount := v.GetStatus().FetchedBlockCount
 				checkContent(t, v, content)
 				synctest.Wait()
