@@ -44,8 +44,9 @@ type asyncReads struct {
 // StartRead is the first request of ReadFromAny on transport.ClassRead, without a goroutine that waits. It reorders nodes.
 // A receiver that gets no usable reply continues with ReadFromAny, which hedges at once while this read is overdue.
 func (c *Client) StartRead(view *View, nodes []placement.NodeID, request wire.ReadBlocks, hedgeDelay time.Duration, receiver ReadReceiver, batch *transport.SendBatch) {
-	view.sortForRead(nodes, c.Clock())
-	node, now, reads := nodes[0], time.Now(), &c.asyncReads
+	now := time.Now()
+	view.sortForRead(nodes, now.Sub(c.startTime))
+	node, reads := nodes[0], &c.asyncReads
 	deadline := now.Add(c.adaptHedgeDelay(hedgeDelay) + view.GetZoneBaseline(node))
 
 	reads.mutex.Lock()
@@ -116,7 +117,10 @@ func (r *asyncRead) Complete(reply *wire.Reply, err error) {
 	r.view, reads.free = nil, append(reads.free, r)
 	reads.mutex.Unlock()
 
-	c.observeOutcome(view, node, latency, reply, err)
+	// ObserveClock would take a system call and an allocation, and the renewals of leases supply those readings.
+	if c.ObserveReply(node, reply, err); err == nil {
+		view.ObserveRoundTrip(node, latency)
+	}
 	switch {
 	case receiver == nil:
 		health.overdueCount.Add(-1)

@@ -57,6 +57,7 @@ type Client struct {
 	view atomic.Pointer[View]
 	// seedLock is held by the caller that fetches the first view, and by a fetch in the background.
 	seedLock    *semaphore.Weighted
+	startTime   time.Time
 	readLatency medianLatency
 	asyncReads  asyncReads
 	// retryCount is the number of operations that pause between two attempts.
@@ -79,7 +80,7 @@ type Client struct {
 // NewClient returns a client that uses the network and the clock of options. It contacts no server yet.
 func NewClient(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	c := &Client{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), seedLock: semaphore.NewWeighted(1), zones: map[string]*zone{}}
+	c := &Client{Options: options, startTime: time.Now(), random: rand.New(rand.NewPCG(options.Seed, 0)), seedLock: semaphore.NewWeighted(1), zones: map[string]*zone{}}
 	c.StripeTransfers.listAnswering, c.CommitTransfers.listAnswering = c.listAnsweringNodes, c.listAnsweringNodes
 	c.RecoveryTransfers.listAnswering = c.listAnsweringNodes
 	if c.GenerateToken == nil {

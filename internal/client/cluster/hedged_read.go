@@ -63,7 +63,7 @@ type HedgedRead struct {
 
 // ReadFromAny asks one node after another, each after a failure or the hedge delay, until an answer passes the check.
 func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) error {
-	startTime := c.Clock()
+	startTime := time.Since(c.startTime)
 	view.sortForRead(read.Nodes, startTime)
 	collector := fanout.NewCollector(len(read.Nodes))
 	collector.Check = read.Check
@@ -99,7 +99,7 @@ func (c *Client) ReadFromAny(ctx context.Context, view *View, read HedgedRead) e
 		}
 	}
 	if len(collector.Successes) > 0 {
-		now := c.Clock()
+		now := time.Since(c.startTime)
 		if read.TrafficClass == transport.ClassRead {
 			c.readLatency.addSample(now - startTime)
 		}

@@ -21,7 +21,7 @@ const (
 
 // readHealth tracks whether reads avoid a node. A node misses a read if a later node answers in its place.
 // The other replicas have cold caches and longer delta chains, so only a node that keeps missing reads is avoided.
-// Concurrent updates may be lost. The times are those of Options.Clock.
+// Concurrent updates may be lost. The times count from Client.startTime.
 type readHealth struct {
 	avoidanceEnd, avoidanceDuration atomic.Int64
 	// remainingAnswerCount is 0 or less for a healthy node.

@@ -18,16 +18,12 @@ const MaxCommitClassPayloadSize = 64 << 10
 func (c *Client) SendRequest(view *View, node placement.NodeID, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
 	startTime := time.Now()
 	c.Network.Send(view.endpoints[node-1], class, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
-		c.observeOutcome(view, node, time.Since(startTime), reply, err)
+		if c.ObserveReply(node, reply, err); err == nil {
+			c.ObserveClock(node, reply)
+			view.ObserveRoundTrip(node, time.Since(startTime))
+		}
 		completion.Complete(reply, err)
 	}))
-}
-
-func (c *Client) observeOutcome(view *View, node placement.NodeID, latency time.Duration, reply *wire.Reply, err error) {
-	if c.ObserveReply(node, reply, err); err == nil {
-		c.ObserveClock(node, reply)
-		view.ObserveRoundTrip(node, latency)
-	}
 }
 
 // LogAddress names one database's state in one group.

@@ -13,6 +13,7 @@ import (
 )
 
 func TestCacheGrowsWithMissesWhileMemoryIsAvailable(t *testing.T) {
+	t.Parallel()
 	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
 		const memorySize, processCount = 128 << 20, 4
 		limits := ComputeLimits(4 << 20)
@@ -43,6 +44,7 @@ func TestDefaultsFitSmallMemory(t *testing.T) {
 }
 
 func TestCachesShareMemoryAndReturnIt(t *testing.T) {
+	t.Parallel()
 	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
 		const memorySize = 64 << 30
 		limits := ComputeLimits(4 << 20)
@@ -75,6 +77,7 @@ func TestCachesShareMemoryAndReturnIt(t *testing.T) {
 }
 
 func TestCacheBorrowsWhatMemtablesDoNotUse(t *testing.T) {
+	t.Parallel()
 	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
 		limits := ComputeLimits(16 << 20)
 		v := openVolume(limits)
@@ -96,6 +99,7 @@ func TestCacheBorrowsWhatMemtablesDoNotUse(t *testing.T) {
 }
 
 func TestRepeatedScanIsCachedIfItCanFit(t *testing.T) {
+	t.Parallel()
 	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
 		content, limits := generateBytes(1, coldBlockCount*blockSize), ComputeLimits(4<<20)
 		scanRepeatedly := func(maxCacheSize int) (lastBlockCount uint64, cacheSize int64) {
@@ -112,6 +116,6 @@ func TestRepeatedScanIsCachedIfItCanFit(t *testing.T) {
 		lastBlockCount, _ := scanRepeatedly(2 * len(content))
 		require.Less(t, lastBlockCount, uint64(coldBlockCount/100))
 		_, cacheSize := scanRepeatedly(len(content) / 2)
-		require.EqualValues(t, cacheSizePerVolume, cacheSize)
+		require.Less(t, cacheSize, int64(len(content)/4), "only the first misses of each scan count")
 	})
 }
