@@ -11,8 +11,9 @@ const (
 	MaxChannelCount = 8192
 	// ChannelQueueCapacity is the size in bytes of a write queue.
 	ChannelQueueCapacity = 256 << 10
-	// LockTableOffset, a multiple of every page size, locates the LockTable in a memory file that starts with the DatabaseState.
-	LockTableOffset    = 64 << 10
+	// LockTableOffset is a multiple of every page size. It locates the LockTable in a memory file that starts with the DatabaseState.
+	LockTableOffset = 64 << 10
+	// DatabaseMemorySize is the size in bytes of that file.
 	DatabaseMemorySize = 2 * LockTableOffset
 	// HeartbeatMilliseconds is the interval of both sides' heartbeats.
 	HeartbeatMilliseconds = 200

@@ -64,7 +64,7 @@ __attribute__((constructor)) static void register_fork_handler(void) {
 // Reports whether the agent has closed the session or has ended, and waits for milliseconds at
 // most.
 bool picket_poll_closure(picket_session *session, int milliseconds) {
-    if (poll(&(struct pollfd){session->socket, POLLRDHUP}, 1, milliseconds) > 0) {
+    if (poll(&(struct pollfd){session->socket, .events = POLLRDHUP}, 1, milliseconds) > 0) {
         STORE(session->memory->state.status, SESSION_CLOSED);
     }
     return LOAD(session->memory->state.status) == SESSION_CLOSED;

@@ -27,7 +27,10 @@ const char *picket_library_path;
 // Returns the size of the packet, or -1. It stores the descriptors only if there are count of them.
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count) {
     _Alignas(struct cmsghdr) char control[CMSG_SPACE(MAX_DESCRIPTOR_COUNT * sizeof(int))];
-    struct msghdr message = {NULL, 0, &(struct iovec){data, capacity}, 1, control, sizeof control};
+    struct msghdr message = {.msg_iov = &(struct iovec){data, capacity},
+                             .msg_iovlen = 1,
+                             .msg_control = control,
+                             .msg_controllen = sizeof control};
     int size = TEMP_FAILURE_RETRY(recvmsg(socket, &message, MSG_CMSG_CLOEXEC));
     struct cmsghdr *header = size > 0 ? CMSG_FIRSTHDR(&message) : NULL;
     int received_count = header != NULL ? (header->cmsg_len - CMSG_LEN(0)) / sizeof(int) : 0;
@@ -122,7 +125,7 @@ static attempt_result request_session(picket_session *session, const struct sock
     if (stat(session->config_path, &config) != 0) {
         return FAIL("load %s: %m", session->config_path);
     }
-    struct timeval timeout = {AGENT_TIMEOUT_SECONDS};
+    struct timeval timeout = {.tv_sec = AGENT_TIMEOUT_SECONDS};
     struct ucred peer;
     int descriptor = session->socket = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
     if (descriptor < 0 ||
@@ -141,7 +144,8 @@ static attempt_result request_session(picket_session *session, const struct sock
     struct iovec parts[] = {{&request, sizeof request},
                             {(char *)session->config_path, strlen(session->config_path)}};
     int descriptors[MAX_DESCRIPTOR_COUNT] = {-1};
-    int size = sendmsg(descriptor, &(struct msghdr){NULL, 0, parts, 2}, MSG_NOSIGNAL);
+    int size =
+        sendmsg(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
     if (size > 0) {
         size = picket_receive_packet(descriptor, error, TEXT_CAPACITY - 1, descriptors,
                                      MAX_DESCRIPTOR_COUNT);
@@ -158,16 +162,16 @@ static attempt_result request_session(picket_session *session, const struct sock
 
 // After a failure too, the caller frees the descriptors and the mappings of session.
 bool picket_connect_agent(picket_session *session, char *error) {
-    struct sockaddr_un address = {AF_UNIX};
+    struct sockaddr_un address = {.sun_family = AF_UNIX};
     const char *directory = getenv("PICKET_AGENT_DIRECTORY");
-    const int max_size = sizeof address.sun_path - sizeof "/agent.socket";
+    const size_t max_size = sizeof address.sun_path - sizeof "/agent.socket";
     if (directory == NULL || directory[0] == '\0') {
         sprintf(address.sun_path, "/dev/shm/picket-%u/agent.socket", geteuid());
     } else if (directory[0] == '/' && strlen(directory) <= max_size) {
         sprintf(address.sun_path, "%s/agent.socket", directory);
     } else {
         return FAIL(
-            "PICKET_AGENT_DIRECTORY is \"%.200s\", expected an absolute path of at most %d bytes",
+            "PICKET_AGENT_DIRECTORY is \"%.200s\", expected an absolute path of at most %zu bytes",
             directory, max_size);
     }
     for (int attempt = 1;; attempt++) {

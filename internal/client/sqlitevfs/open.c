@@ -102,8 +102,8 @@ int picket_open_main_file(picket_vfs *vfs, const char *name, abi_file *file, int
     picket_reserve_standard_descriptors();
     picket_open_request request = {
         vfs, name,
-        picket_find_shared_config(vfs->sqlite.uri_parameter(name, "share"),
-                                  vfs->sqlite.uri_parameter(name, "config"))};
+        .shared_config_path = picket_find_shared_config(vfs->sqlite.uri_parameter(name, "share"),
+                                                        vfs->sqlite.uri_parameter(name, "config"))};
     request.flags = (flags & ABI_OPEN_CREATE ? OPEN_CREATES : 0) |
                     (flags & ABI_OPEN_READWRITE ? 0 : OPEN_READ_ONLY) |
                     (pthread_equal(pthread_self(), exiting_thread) ? OPEN_IN_DESTRUCTOR : 0);
