@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -31,7 +30,9 @@ type epollFile struct {
 	// file owns descriptor.
 	file *os.File
 	// runtimePoller is nil if the waiter blocks its thread instead of parking its goroutine.
-	runtimePoller syscall.RawConn
+	runtimePoller interface {
+		Read(func(uintptr) bool) error
+	}
 }
 
 func openEpollFile(blocksThread bool) (epollFile, error) {
