@@ -5,14 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"net"
 	"runtime"
 	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
-	"github.com/pumice-fleetworks/picket/internal/platform/xtrace"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -84,13 +82,6 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	c.classes[ClassBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
 	// In the Go scheduler, the thread that reads a frame's last acknowledgement can go on to run its leader.
 	c.classes[ClassCommit].blocksThread = false
-	if l := eventloop.Default; l != nil {
-		c.replyReader.isEnabled = false
-		for _, k := range []TrafficClass{ClassCommit, ClassRead} {
-			g := c.classes[k]
-			g.loop, g.blocksThread, g.parksWhenIdle = l, true, false
-		}
-	}
 	options.Revocations.Subscribe(c.applyRevocations)
 	return c
 }
@@ -99,10 +90,6 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 // is queued for the server, and with os.ErrDeadlineExceeded after CallTimeout.
 func (c *Client) Send(endpoint Endpoint, class TrafficClass, request wire.Message, completion Completion) {
 	if queued := c.queueRequest(endpoint, class, request, completion); queued != nil {
-		if xtrace.V.Par == 1 && class == ClassCommit {
-			eventloop.Default.Start((*flushJob)(queued))
-			return
-		}
 		queued.flushFrames()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -30,9 +31,7 @@ type epollFile struct {
 	// file owns descriptor.
 	file *os.File
 	// runtimePoller is nil if the waiter blocks its thread instead of parking its goroutine.
-	runtimePoller interface {
-		Read(func(uintptr) bool) error
-	}
+	runtimePoller syscall.RawConn
 }
 
 func openEpollFile(blocksThread bool) (epollFile, error) {

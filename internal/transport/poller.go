@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"maps"
 	"slices"
 	"sync"
@@ -34,7 +33,6 @@ type pollerOptions struct {
 	batchDelay time.Duration
 	// recoversPanics makes a panic close the stream that was being served, and not end the process.
 	recoversPanics bool
-	loop           *eventloop.Loop
 }
 
 // poller is the goroutine that reads a set of streams, and that writes what
@@ -59,9 +57,6 @@ func startPoller(options pollerOptions) (*poller, error) {
 	instance, err := openEpoll(options.blocksThread, options.parksWhenIdle)
 	if err != nil {
 		return nil, err
-	}
-	if options.loop != nil {
-		instance.runtimePoller = options.loop.Watch(instance.descriptor)
 	}
 	if options.isUrgent {
 		instance.urgency = new(blocking.Urgency)

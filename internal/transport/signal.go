@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"math"
 	"time"
 
@@ -51,8 +50,6 @@ func NewSignal(network Network) Signal {
 	switch {
 	case !isClient:
 		return NewChannelSignal()
-	case eventloop.Default != nil:
-		return loopSignal{make(channelSignal, 1)}
 	case client.expectsLockedThreads:
 		return &clientSignal{&futexSignal{wakeQueue: &client.wakeQueue}, client}
 	}
@@ -61,15 +58,6 @@ func NewSignal(network Network) Signal {
 
 // NewChannelSignal returns a signal whose wait occupies no thread.
 func NewChannelSignal() Signal { return make(channelSignal, 1) }
-
-type loopSignal struct{ channelSignal }
-
-func (s loopSignal) Notify()            { eventloop.Default.NotifyFirst(s.channelSignal) }
-func (s loopSignal) queueNotification() { eventloop.Default.Notify(s.channelSignal) }
-
-type flushJob stream
-
-func (j *flushJob) Run() { (*stream)(j).flushFrames() }
 
 type channelSignal chan struct{}
 

@@ -1,7 +1,6 @@
 package logwriter
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/platform/xtrace"
 	"slices"
 	"time"
 
@@ -63,7 +62,6 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 	for _, refusal := range refusals {
 		r.progress[refusal.Index].refusalCount++
 	}
-	xtrace.Add([]string{"07 ack1", "08 ack2", "09 ack3", "x", "x"}[r.acknowledgementCount], int64(elapsed))
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
 	r.serviceTime = max(r.serviceTime, latency-c.baseline)
 	if r.acknowledgementCount++; r.hasQuorumLocked(elapsed) {

@@ -3,7 +3,6 @@ package logwriter
 import (
 	"cmp"
 	"errors"
-	"github.com/pumice-fleetworks/picket/internal/platform/xtrace"
 	"slices"
 	"sync"
 	"time"
@@ -130,9 +129,7 @@ func (r *round) exchangeFirstCopies() {
 		defer r.stream.releaseRecords(r.inFlightCount)
 	}
 	r.sendFirstCopies()
-	xtrace.Add("06 sends", int64(time.Since(r.start)))
 	r.awaitFirstCopies()
-	xtrace.Add("10 ack3-leader", int64(time.Since(r.start)-r.latestLatency))
 }
 
 // sendFirstCopies sends to the three preferred members, and to each avoided member that is due a probe.

@@ -1,8 +1,6 @@
 package logwriter
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
-	"github.com/pumice-fleetworks/picket/internal/platform/xtrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -63,7 +61,6 @@ type streamEntry struct {
 	group    placement.LogGroup
 	deadline time.Time
 	state    atomic.Uint32
-	t0, t1   int64
 
 	// frame lists the entries of which this one is the leader, oldest first. The other fields are kept for their memory.
 	frame     []*streamEntry
@@ -78,8 +75,6 @@ func (s *stream) appendEntry(e *streamEntry, timeout time.Duration) error {
 	if size := len(e.record.Payload); size > cluster.MaxCommitClassPayloadSize {
 		return s.replicateLargeWrite(e.buildWrite(e), size)
 	}
-	e.t0 = xtrace.Now()
-	defer func() { xtrace.Since("21 append", e.t0); xtrace.Since("11 leader-follower", e.t1) }()
 	now := time.Now()
 	e.deadline = now.Add(timeout)
 	e.state.Store(uint32(entryWaiting))
@@ -91,17 +86,6 @@ func (s *stream) appendEntry(e *streamEntry, timeout time.Duration) error {
 		case entryWaiting:
 			e.signal.Wait(transport.NoTimeout)
 		case entryLeading:
-			if xtrace.V.Lead == 1 && eventloop.Default.HasTasks() {
-				transport.NotifyAll([]transport.Signal{e.signal})
-				e.signal.Wait(transport.NoTimeout)
-				s.mutex.Lock()
-				n := max(min(len(s.queue), 60-len(e.frame)), 0)
-				e.frame = append(e.frame, s.queue[:n]...)
-				s.inFlightCount += n
-				s.queue = slices.Delete(s.queue, 0, n)
-				s.lastSendTime = time.Now()
-				s.mutex.Unlock()
-			}
 			if err := s.replicateFrame(e); len(e.frame) == 1 {
 				return err
 			}
@@ -127,7 +111,7 @@ func (s *stream) enqueueEntry(e *streamEntry, now time.Time) (isLeader bool) {
 
 // isFrameDueLocked spaces the frames of a busy stream evenly, so that a record waits at most one round trip.
 func (s *stream) isFrameDueLocked(now time.Time) bool {
-	frameCount := min(max(len(s.queue), 1), xtrace.V.Frames)
+	frameCount := min(max(len(s.queue), 1), maxFramesInFlight)
 	return s.inFlightCount < s.shared.busyRecordCount || now.Sub(s.lastSendTime) >= s.getTypicalLatency(transport.ClassCommit)/time.Duration(frameCount)
 }
 
@@ -167,18 +151,12 @@ func (s *stream) releaseRecords(count int) {
 
 // replicateFrame sets the state of each entry in the frame of leader.
 func (s *stream) replicateFrame(leader *streamEntry) (err error) {
-	xtrace.Add("30 frame size", int64(1000*len(leader.frame)))
-	for _, e := range leader.frame {
-		xtrace.Since("05 frame wait", e.t0)
-	}
 	w := leader.buildWrite(leader.frame...)
 	w.inFlightCount = len(leader.frame)
 	s.shared.selector.recordCount.Add(int64(len(leader.frame)))
 	// The other writers must wake even after a panic.
 	defer func() {
-		t := xtrace.Now()
 		for index, e := range leader.frame {
-			e.t1 = t
 			state := entryRejected
 			if w.parts[index].hasQuorum {
 				state = entryCommitted

@@ -44,7 +44,7 @@ typedef struct picket_request {
     struct picket_request *next; // In the picket_request_queue.
     uint32_t state;              // A futex word.
     bool is_chained; // The thread is likely to send its next request within MAX_GAP_NANOSECONDS.
-    int code; int64_t t0,t1,pw,ps;
+    int code;
     picket_shared_memory memory;
     // Messages for sqlite3_log, whose callback must run on the caller's thread. Each ends in a NUL.
     int log_size;

@@ -20,7 +20,7 @@ enum { MAX_SPIN_NANOSECONDS = 1000000 };
 static __thread struct {
     int64_t completion_time;
     uint64_t slow_operations; // One bit for each.
-    bool was_gap_short; int pw,ps;
+    bool was_gap_short;
 } history;
 
 _Static_assert(OPERATION_COUNT <= 64, "slow_operations needs a bit for each operation");
@@ -79,10 +79,10 @@ static void hand_off_request(picket_request *request, bool has_successor) {
     bool was_slow = history.slow_operations & operation_bit;
     request->is_chained = has_successor || (is_gap_short && history.was_gap_short);
     bool spins = request->is_chained && !was_slow && LOAD(picket_current_queue->busy_count) == 0;
-    request->t0=start_time; request->pw=history.pw; request->ps=history.ps; submit_request(request); history.ps=picket_read_boot_time()-start_time;
+    submit_request(request);
     wait_for_completion(request, spins ? start_time + MAX_SPIN_NANOSECONDS : 0);
     history.completion_time = picket_read_boot_time();
-    history.pw=history.completion_time-request->t1; history.was_gap_short = is_gap_short;
+    history.was_gap_short = is_gap_short;
     history.slow_operations &= ~operation_bit;
     if (history.completion_time - start_time > MAX_SPIN_NANOSECONDS) {
         history.slow_operations |= operation_bit;

@@ -5,86 +5,154 @@ package sqlitevfs
 import "C"
 
 import (
-	"github.com/pumice-fleetworks/picket/internal/platform/xtrace"
+	"os"
+	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
+
+// fallbackPollInterval applies if the runtime's poller has refused the eventfd.
+const fallbackPollInterval = time.Millisecond
 
 var requestQueue = &C.picket_requests
 
-type handoffQueue struct {
-	loop          *eventloop.Loop
+// workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
+// A worker outlives its request, so that the next one finds a grown stack.
+type workerPool struct {
 	newestRequest *atomic.Pointer[request]
 	isPolled      *atomic.Uint32
 	busyCount     *atomic.Int32
-	isChained     atomic.Bool
+
+	mutex sync.Mutex
+	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
+	idleWorkers []chan *request
 }
 
-var handoffs = handoffQueue{
-	newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
-	isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),
-	busyCount:     (*atomic.Int32)(unsafe.Pointer(&requestQueue.busy_count)),
-}
-
+// ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
 func ServeHandoffs() {
-	handoffs.loop = eventloop.Open(&handoffs, int(requestQueue.descriptor))
-	eventloop.Default = handoffs.loop
-	handoffs.loop.Run()
-}
-
-func (q *handoffQueue) SetPolled(b bool) {
-	if b {
-		q.isPolled.Store(1)
-	} else {
-		q.isPolled.Store(0)
+	pool := &workerPool{
+		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
+		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),
+		busyCount:     (*atomic.Int32)(unsafe.Pointer(&requestQueue.busy_count)),
+	}
+	if runtime.GOMAXPROCS(0) == 1 {
+		pool.busyCount.Add(1)
+	}
+	var batch transport.SendBatch
+	notifications, err := os.NewFile(uintptr(requestQueue.descriptor), "eventfd").SyscallConn()
+	if err != nil {
+		panic(err)
+	}
+	// The runtime's poller is edge-triggered, so it reports each write without a read.
+	err = notifications.Read(func(uintptr) (isDone bool) {
+		pool.startRequests(&batch)
+		return false
+	})
+	engine.GetLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
+	for range time.Tick(fallbackPollInterval) {
+		pool.startRequests(&batch)
 	}
 }
-func (q *handoffQueue) HasRequests() bool { return q.newestRequest.Load() != nil }
-func (q *handoffQueue) GetSpinDuration() time.Duration {
-	if q.isChained.Load() {
-		return C.MAX_GAP_NANOSECONDS
+
+// startRequests runs on the goroutine of ServeHandoffs. The cache misses of one pass share their packets.
+func (p *workerPool) startRequests(batch *transport.SendBatch) {
+	var buffer [64]*request
+	for _, r := range p.takeRequests(buffer[:0]) {
+		if !p.startRead(r, batch) {
+			p.startRequest(r)
+		}
 	}
-	return 0
+	batch.Flush()
 }
 
-func (q *handoffQueue) Poll() bool {
-	if !q.HasRequests() {
+// startRead leaves the reads of a lone chain to a worker, which spins for the replies.
+func (p *workerPool) startRead(r *request, batch *transport.SendBatch) (isStarted bool) {
+	if r.message.operation != C.OP_READ || bool(r.is_chained) && p.busyCount.Load() == 0 {
 		return false
 	}
-	requests := make([]*request, 0, 64)
-	for r := q.newestRequest.Swap(nil); r != nil; r = (*request)(r.next) {
-		requests = append(requests, r)
-		r.t0 = C.int64_t(xtrace.Since("02 submit-take", int64(r.t0)))
-		xtrace.Add("01 submit call", int64(r.ps))
-		xtrace.Add("14 done-resumed", int64(r.pw))
+	p.busyCount.Add(1)
+	r.code = engineabi.SQLiteOK
+	if isStarted = session.StartRead(engine.Call{Message: (*engineabi.Message)(unsafe.Pointer(&r.message))}, r, batch); !isStarted {
+		p.busyCount.Add(-1)
 	}
-	for _, r := range slices.Backward(requests) {
-		q.loop.Start(r)
-	}
-	return true
+	return isStarted
 }
 
-func (r *request) Run() {
-	p := &handoffs
+// FinishFetch implements volume.FetchWaiter.
+func (r *request) FinishFetch() {
+	atomic.AddInt32((*int32)(&requestQueue.busy_count), -1)
+	r.wakeCaller()
+}
+
+// takeRequests empties the queue into buffer, oldest first.
+func (p *workerPool) takeRequests(buffer []*request) []*request {
+	for r := p.newestRequest.Swap(nil); r != nil; r = (*request)(r.next) {
+		buffer = append(buffer, r)
+	}
+	slices.Reverse(buffer)
+	return buffer
+}
+
+func (p *workerPool) startRequest(r *request) {
+	p.mutex.Lock()
+	last := len(p.idleWorkers) - 1
+	if last < 0 {
+		p.mutex.Unlock()
+		go p.runWorker(r)
+		return
+	}
+	worker := p.idleWorkers[last]
+	p.idleWorkers = p.idleWorkers[:last]
+	p.mutex.Unlock()
+	worker <- r
+}
+
+func (p *workerPool) runWorker(r *request) {
+	requests := make(chan *request, 1)
+	for {
+		if r = p.serveRequest(r); r == nil {
+			p.mutex.Lock()
+			p.idleWorkers = append(p.idleWorkers, requests)
+			p.mutex.Unlock()
+			r = <-requests
+		}
+	}
+}
+
+// serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
+func (p *workerPool) serveRequest(r *request) *request {
 	if r.message.operation == C.OP_WAIT_FOR_LOCK { // A sleep is no load that should end the spinning of others.
 		r.serveCall()
 		r.wakeCaller()
-		return
+		return nil
 	}
-	p.isChained.Store(p.busyCount.Load() == 0 && bool(r.is_chained))
-	t := xtrace.Since("03 take-worker", int64(r.t0))
 	p.busyCount.Add(1)
 	r.serveCall()
-	t = xtrace.Since("20 serve", t)
-	r.t1 = C.int64_t(t)
-	p.busyCount.Add(-1)
+	shouldPoll := p.busyCount.Add(-1) == 0 && bool(r.is_chained) && p.isPolled.CompareAndSwap(0, 1)
 	r.wakeCaller()
-	xtrace.Since("13 wake call", t)
+	if !shouldPoll {
+		return nil
+	}
+	for startTime := time.Now(); p.newestRequest.Load() == nil && time.Since(startTime) < C.MAX_GAP_NANOSECONDS; {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+	p.isPolled.Store(0)
+	requests := p.takeRequests(make([]*request, 0, 16))
+	if len(requests) == 0 {
+		return nil
+	}
+	for _, other := range requests[1:] {
+		p.startRequest(other)
+	}
+	return requests[0]
 }
 
 // wakeCaller ends the life of r. A wake-up at its address is then at worst spurious.
