@@ -45,7 +45,7 @@ func TestDefaultsFitSmallMemory(t *testing.T) {
 
 func TestCachesShareMemoryAndReturnIt(t *testing.T) {
 	t.Parallel()
-	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
+	runWithColdContent(t, []byte{1}, func(t *testing.T, openVolume func(Limits) *Volume) {
 		const memorySize = 64 << 30
 		limits := ComputeLimits(4 << 20)
 		_, limits.MaxCacheSize = ComputeDefaults(memorySize)
@@ -78,15 +78,16 @@ func TestCachesShareMemoryAndReturnIt(t *testing.T) {
 
 func TestCacheBorrowsWhatMemtablesDoNotUse(t *testing.T) {
 	t.Parallel()
-	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
-		limits := ComputeLimits(16 << 20)
+	const blockCount = 2048
+	content := generateBytes(1, blockCount*blockSize)
+	runWithColdContent(t, content, func(t *testing.T, openVolume func(Limits) *Volume) {
+		limits := ComputeLimits(8 << 20)
 		v := openVolume(limits)
-		readRandomBlocks(t, v, coldBlockCount, coldBlockCount)
+		readRandomBlocks(t, v, blockCount, blockCount)
 		require.Greater(t, v.state.cache.GetSize(), limits.CacheSize+limits.TotalMemtableSize*3/4)
 
 		cluster := v.session.(*modelSession).modelCluster
 		cluster.update(func() { cluster.checkPart = func([]byte) error { return wire.StatusOverloaded } })
-		content := generateBytes(1, coldBlockCount*blockSize)
 		for offset := 0; v.manager.memtableSize.Load() < limits.TotalMemtableSize*3/4; offset += 16 * blockSize {
 			changed := generateBytes(2, 16*blockSize)
 			copy(content[offset:], changed)
@@ -100,8 +101,10 @@ func TestCacheBorrowsWhatMemtablesDoNotUse(t *testing.T) {
 
 func TestRepeatedScanIsCachedIfItCanFit(t *testing.T) {
 	t.Parallel()
-	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
-		content, limits := generateBytes(1, coldBlockCount*blockSize), ComputeLimits(4<<20)
+	const blockCount = 2048
+	content := make([]byte, blockCount*blockSize)
+	runWithColdContent(t, content, func(t *testing.T, openVolume func(Limits) *Volume) {
+		limits := ComputeLimits(2 << 20)
 		scanRepeatedly := func(maxCacheSize int) (lastBlockCount uint64, cacheSize int64) {
 			limits.MaxCacheSize = int64(maxCacheSize)
 			v := openVolume(limits)
@@ -114,8 +117,8 @@ func TestRepeatedScanIsCachedIfItCanFit(t *testing.T) {
 			return lastBlockCount, v.state.cache.GetSize()
 		}
 		lastBlockCount, _ := scanRepeatedly(2 * len(content))
-		require.Less(t, lastBlockCount, uint64(coldBlockCount/100))
-		_, cacheSize := scanRepeatedly(len(content) / 2)
-		require.Less(t, cacheSize, int64(len(content)/4), "only the first misses of each scan count")
+		require.Less(t, lastBlockCount, uint64(blockCount/100))
+		_, cacheSize := scanRepeatedly(len(content) * 7 / 8)
+		require.Less(t, cacheSize, int64(len(content)*3/4), "only the first misses of each scan count")
 	})
 }

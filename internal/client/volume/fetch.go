@@ -196,7 +196,10 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 
 // cacheBlockLocked gives priority to a block in f.missed. It omits a block that a commit has changed since the snapshot.
 func (f *fetch) cacheBlockLocked(block uint64, content []byte, priority blockcache.Priority) {
-	if r := f.reader; !r.isClosed.Load() && r.state.memtable.isUnchangedSince(block, f.head.LSN) {
+	// A reader's next transaction can be in another history, whose LSNs say nothing about this snapshot.
+	r := f.reader
+	isCurrent := r.state.memtable.head == f.head || r.state.readerGroup == nil && r.state.memtable.isUnchangedSince(block, f.head.LSN)
+	if isCurrent && !r.isClosed.Load() {
 		if block < f.missed.First || block >= f.missed.End {
 			priority = blockcache.Prefetched
 		}

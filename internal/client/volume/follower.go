@@ -36,7 +36,7 @@ func (m *Manager) OpenReader(ctx context.Context, name string) (*Volume, error) 
 	}
 	v, err := m.newVolume(ctx, readerSession{Reader: follower}, &quorum.Recovery{})
 	if err == nil {
-		v.follower, v.state.isFollowing = follower, true
+		v.follower, v.state.readerGroup = follower, m.adjustReaderCount(v.name, 1)
 	}
 	return v, err
 }
@@ -50,6 +50,7 @@ func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 	if !sysmemory.HasHeapSpace(readerHeapReserve) { // The runtime would abort the process.
 		return false, errNoAddressSpace
 	}
+	v.state.releaseVersion()
 	head, _ := v.state.getHead()
 	_, _, isSnapshot := placement.SplitSnapshotName(v.name)
 	isFirstRead := head.LSN == 0
@@ -64,7 +65,7 @@ func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 		v.setFamily(familyName)
 	}
 	if familyName == v.familyName {
-		hasChanged, err = v.state.followLog(log)
+		hasChanged, err = v.state.followLog(familyName, log)
 	} else {
 		err = fmt.Errorf("%w: a clone has replaced %q", quorum.ErrFailed, v.name)
 	}
@@ -90,24 +91,28 @@ func (s *committedState) getFirstShardVersion() uint64 {
 }
 
 // EndRead ends the reads that BeginRead has allowed.
-func (v *Volume) EndRead() { v.follower.EndRead() }
+func (v *Volume) EndRead() {
+	v.follower.EndRead()
+	v.state.releaseVersion()
+}
 
 func (v *Volume) closeReader() {
 	v.cancel()
 	v.reader.readAhead.WaitForRequests()
+	v.state.releaseVersion()
+	v.manager.adjustReaderCount(v.name, -1)
 	v.state.releaseResources()
 	v.follower.ReleasePins()
 }
 
-// followLog sets the state to the end of log. It keeps the cached blocks if log has every record after the previous state.
-func (s *committedState) followLog(log *quorum.Recovery) (hasChanged bool, err error) {
+// followLog sets the state to the end of log.
+func (s *committedState) followLog(familyName string, log *quorum.Recovery) (hasChanged bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := &s.memtable
 	previousHead, records := current.head, log.Records
 	position, _ := log.FindPosition(previousHead.LSN)
-	isContiguous := position == previousHead
-	keepsMemtable := isContiguous && log.Checkpoint.Position == current.checkpoint.Position
+	keepsMemtable := position == previousHead && log.Checkpoint.Position == current.checkpoint.Position
 	if keepsMemtable {
 		records = records[previousHead.LSN-log.Checkpoint.LSN:]
 	}
@@ -117,27 +122,13 @@ func (s *committedState) followLog(log *quorum.Recovery) (hasChanged bool, err e
 			return false, fmt.Errorf("decode record %d: %w", record.LSN, err)
 		}
 	}
-	if !isContiguous {
-		s.dropCacheLocked()
-	}
 	if !keepsMemtable {
 		*current = memtable{layout: current.layout, pools: current.pools, snapshotCount: current.snapshotCount, checkpoint: log.Checkpoint, head: log.Checkpoint.Position}
 	}
 	for index, content := range contents {
-		if records[index].LSN > previousHead.LSN && isContiguous {
-			s.applyToCacheLocked(content)
-		}
 		current.addRecord(records[index].Position, content)
 	}
+	s.acquireVersionLocked(familyName, log)
 	s.size.Store(int64(current.head.Size))
 	return current.head != previousHead, nil
-}
-
-func (s *committedState) applyToCacheLocked(content commit) {
-	if content.chunks != nil {
-		s.dropCacheLocked()
-	}
-	for index := range content.changes {
-		s.cache.Update(s.getKey(content.changes[index].Index), content.changes[index].Apply)
-	}
 }

@@ -77,6 +77,7 @@ type Manager struct {
 	// closedVolumes holds closedVolume values, oldest first.
 	closedVolumes       list.List
 	closedVolumesByName map[string]*list.Element
+	readerGroups        map[string]*readerGroup
 	isClosed            bool
 }
 
@@ -119,6 +120,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		batchSlots:          semaphore.NewWeighted(limits.TransferCount),
 		batchQueue:          semaphore.NewWeighted(1),
 		chunkReadSlots:      semaphore.NewWeighted(limits.TransferCount),
+		readerGroups:        map[string]*readerGroup{},
 		closedVolumesByName: map[string]*list.Element{},
 	}
 	m.cacheSizer.initialize(m)

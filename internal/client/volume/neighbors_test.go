@@ -28,11 +28,15 @@ func disableNeighbors(v *Volume) { v.manager.readAhead.NeighborLimiter = rate.Ne
 
 // runWithColdVolumes gives test a function that opens a volume of coldBlockCount blocks in a new process.
 func runWithColdVolumes(t *testing.T, test func(t *testing.T, openVolume func(Limits) *Volume)) {
+	runWithColdContent(t, generateBytes(1, coldBlockCount*blockSize), test)
+}
+
+func runWithColdContent(t *testing.T, content []byte, test func(t *testing.T, openVolume func(Limits) *Volume)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newModelCluster(t, 0, placement.Layout{GroupCount: 1, StripeBlockCount: 1024, ShardCount: 4})
 		openVolume := func(limits Limits) *Volume { return openTestVolume(t, cluster, startManager(t, limits)) }
 		v := openVolume(Limits{})
-		commitBytes(t, v, generateBytes(1, coldBlockCount*blockSize), 0)
+		commitBytes(t, v, content, 0)
 		closeVolume(t, v)
 		test(t, openVolume)
 	})

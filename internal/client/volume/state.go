@@ -19,13 +19,15 @@ type committedState struct {
 	// size is memtable.head.Size. It is stored after the cache has a commit's blocks.
 	size observable.Integer[int64]
 
-	// isFollowing keeps the memtable of a reader out of the budget, because no checkpoint of this process can free it.
-	isFollowing bool
+	// readerGroup is nil unless the volume is a reader. Its memtable is outside the budget, because no checkpoint of this process can free it.
+	readerGroup *readerGroup
 
 	// mutex guards memtable, and orders all changes to the cached blocks. A
 	// cached block below size has its content at memtable.head.
 	mutex    sync.Mutex
 	memtable memtable
+	// cachedVersion is nil except in a reader's transaction.
+	cachedVersion *cachedVersion
 }
 
 // recoverState sets the state to that of recovery. It must precede every other use.
@@ -48,7 +50,7 @@ func (s *committedState) recoverState(d *database, recovery *quorum.Recovery) (e
 func (s *committedState) releaseResources() (final wire.Checkpoint, head wire.Position) {
 	s.mutex.Lock()
 	final, head = s.memtable.checkpoint, s.memtable.head
-	if !s.isFollowing {
+	if s.readerGroup == nil {
 		s.accountMemtable(s.memtable.memorySize, 0)
 	}
 	s.memtable.closeSpillFiles(head.LSN)

@@ -107,7 +107,9 @@ func (v *Volume) Exists() bool {
 
 // DropCache makes the volume's cached blocks unreachable, so that the next reads go to the cluster.
 func (v *Volume) DropCache() {
-	v.state.dropCache()
+	if v.state.dropCache(); v.state.readerGroup != nil {
+		v.state.readerGroup.dropVersions()
+	}
 	v.reader.readAhead.ForgetMisses()
 }
 

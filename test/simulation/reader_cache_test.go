@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/simulation/history"
+)
+
+// openFollowerPool returns count readers in one process.
+func (s *scenario) openFollowerPool(count int) []*follower {
+	pool := []*follower{s.openFollowerOn(memberLetters, "")}
+	for len(pool) < count {
+		f, err := pool[0].client.openFollower(s.model)
+		s.requireSuccess("open a reader", err)
+		pool = append(pool, f)
+	}
+	return pool
+}
+
+func TestReadersOfAProcessShareCachedBlocks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		owner, pool := s.openOn(memberLetters), s.openFollowerPool(2)
+		owner.requireCommit(5, "first")
+		s.requireRead(pool[0], owner.state)
+		s.requireRead(pool[1], owner.state)
+		owner.requireCommit(5, "second")
+		s.requireRead(pool[1], owner.state)
+		s.requireEqual("blocks that the second reader has fetched", pool[1].volume.GetStatus().FetchedBlockCount, uint64(0))
+	})
+}
+
+func TestOverlappingReadersKeepTheirOwnStates(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner, pool := s.openOn(memberLetters), s.openFollowerPool(3)
+		random, expectedStates := rand.New(rand.NewPCG(1, 1)), make([]history.State, len(pool))
+		for step := range 150 {
+			switch index := random.IntN(len(pool) + 1); {
+			case index == len(pool):
+				owner.requireCommit(1+random.IntN(7), fmt.Sprint(step))
+			case expectedStates[index] == history.Empty:
+				s.requireSuccess("begin a read", pool[index].beginRead())
+				expectedStates[index] = owner.state
+			default:
+				s.requireEqual("state of a read", pool[index].requireState(), expectedStates[index])
+				expectedStates[index] = history.Empty
+			}
+		}
+	})
+}
