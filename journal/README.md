@@ -13,6 +13,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Checkpoint interval against takeover time](checkpoint-interval.md)
 - [The client's cache, read-ahead and memory budget](client-cache.md)
 - [The client's work in a commit](client-commit-path.md)
+- [The client on data far larger than its cache](client-miss-path.md)
 - [Fewer round trips for cold reads](client-reads.md)
 - [The structure of the client](client-structure.md)
 - [Cloned owners and stopped clocks](cloned-owners.md)
@@ -65,6 +66,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Placement and member changes](placement.md)
 - [A private WAL index for each connection](private-wal-index.md)
 - [Review of the purge, the erasure and the watermark](purge-and-watermark-review.md)
+- [Read-ahead along trees and joins](read-ahead.md)
 - [Readers without a lease](readers.md)
 - [Reopening a connection](reopen.md)
 - [One recovery in place of accepted losses](recovery.md)

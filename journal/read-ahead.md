@@ -1,0 +1,67 @@
+# Read-ahead along trees and joins
+
+This continues [client-cache.md](client-cache.md), [client-reads.md](client-reads.md) and [scattered-reads.md](scattered-reads.md).
+
+## Problem
+
+Public bug reports of similar systems led to five cases in which Picket did far more work than needed. All figures are single runs from Python,
+with five nodes on tmpfs and the client on four cores of a loaded machine. The counts are reliable, and the times only indicate.
+
+| Case | Before | After |
+|---|---|---|
+| The fifth scan of a table of 39 MiB, whose pages alternate with 310 MiB of another | 353 MiB, 715 ms | 0 MiB, 17 ms |
+| `quick_check` of 371 MiB in five interleaved trees, with a budget of 256 MiB | 1,720 MiB, 5.3 s | 698 MiB, 3.8 s |
+| The eighth scan of 300 MiB of blobs | 301 MiB, 713 ms | 0 MiB, 63 ms |
+| A cold join of about 1,300 rows from an R\*Tree | 1,047 misses, 233 MiB, 781 ms | 157 misses, 6 MiB, 120 ms |
+| 3,000 idle databases, 15 s after their last commit: client and nodes | 15.9% and 13.3% of a core | 1.8% and 4.3% |
+
+## Interleaved trees
+
+A scan in file order may skip 16 blocks, so it fetched up to 17 times what it read. The children of the last interior page were known too, but only 32 were requested, each alone.
+
+| Option | Verdict |
+|---|---|
+| Allow smaller gaps | Reasoned: overflow pages and sorted lookups would go back to one round trip each |
+| Leave every sparse scan to the list of children | Built. An update of 300 sorted rows among 3,000 pages then failed its test: the list skips as many pages as the file does, and loses the scan at each larger gap |
+| **Leave it to the list if that predicts most reads, and a third of the blocks belong to other trees** | Kept. The list now has a window of 512 blocks, in requests of up to 64 |
+
+A list inherits the length and direction of the scan that has just ended in its sibling. Wrong first version: it inherited from the latest scan, which is the parent's.
+
+Wrong guess: `quick_check` should fetch the file once. It walks every tree, and then scans every table, so 696 MiB is its minimum with a small cache. The first version fetched 759:
+the few misses between two lists counted as a dense working set, and fetched 114 MiB of whole extents. They no longer count.
+
+A tree with a small fan-out still has about one miss for each interior page.
+
+## Repeated scans
+
+Scans did not grow the cache, so that one export cannot take the machine's memory. Counting fetches by extent fails, because one scan of a scattered tree returns to each extent many times.
+One block in 64 now has a counter, and its fourth fetch by a scan grows the cache by 64 blocks. By reasoning, three would be too few: `CREATE INDEX` and `VACUUM` read a table three times.
+With four, that job on 450 MiB peaks at 349 MiB. The table above was measured with three.
+
+A scan that cannot fit grows nothing, and still has no hits: the probation queue evicts each block before its next read.
+
+## Joins
+
+| Option | Verdict |
+|---|---|
+| Fetch neighbors earlier | It is what fetched 233 MiB for 1,300 rows |
+| Read the statement's program, or the virtual table's cursor | Reasoned: private structures, and no way from a file to its statement |
+| **Find the row IDs in a page that was read before** | Kept |
+
+For each table leaf that continues no scan, the prefetcher looks at the leaf six reads before. If one of its columns, read as an integer or as a node of an R\*Tree, has the row IDs of three
+later leaves in order, that column starts the same scan as an index leaf does. In the test, 1,500 rows take 90 to 170 misses by a foreign key or an R\*Tree, and about 280 with two inner tables.
+
+Four faults of the first version:
+
+- The cells of an R\*Tree's inner nodes are row IDs too, of the table of nodes. A match there replaced the real scan. Leaves with blobs of the node's size are now never inner rows.
+- A leaf has three nodes, and SQLite reads it once. The last 64 leaves are now searched for the next node.
+- The root of the inner table was searched again for each outer leaf, when a small cache had evicted the schema. It is now inherited, and dropped if it leads to another leaf.
+- After 256 probes without a result, only every 13th was made, and about one run in ten had 2,452 misses. That limit now applies only if both leaves seem to be of one table. It did not recur in 25 runs.
+
+Not predicted: the rows that FTS5 finds, a join through an index of the inner table, and a join whose outer rows come through an index.
+
+## Idle databases
+
+Wrong guess: lease renewals. A memtable that is not empty had a timer of 2 s, to notice a pause, although one below 64 KiB waits for a minute anyway.
+That was 1,500 wake-ups a second. Such a memtable now has only the timer of its age, which ends at a multiple of 0.5 s, so that the checkpoints of a process share wake-ups and flushes.
+The two changes were not measured apart.
