@@ -233,3 +233,29 @@ func TestOnlyCurrentDiskReturnsAfterAnEmptyStart(t *testing.T) {
 	waitUntilHealthy(t, cluster)
 	data.verifyRows()
 }
+
+// The node starts again once that one store is deleted.
+func TestShardsFromBeforeARecoveryAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleGroupCluster(t)
+	data, node := createDataset(t, cluster, "orders", 10), cluster.GetNode(0)
+	restoreShards := copyDirectories(t, cluster, []*harness.Server{node}, "shards")
+	waitUntilHealthy(t, cluster)
+	_, err := cluster.RunPicket("node", "accept-old-disk", "node-0", "node-1", "--force")
+	require.NoError(t, err)
+	node.Kill()
+	restoreShards()
+	startServer(t, node)
+	waitForText(t, "shards/log/ and another part of it", func() ([]byte, error) { return os.ReadFile(node.GetPath(".log")) })
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if processID, err := node.FindProcess(); err == nil {
+			return fmt.Errorf("process %d still runs", processID)
+		}
+		return nil
+	})
+
+	require.NoError(t, os.RemoveAll(filepath.Join(node.GetPath(""), "shards")))
+	cluster.Start()
+	waitUntilHealthy(t, cluster)
+	data.verifyRows()
+}
