@@ -10,7 +10,7 @@ import (
 const (
 	// A poller with several streams gets help above maxUtilization.
 	maxUtilization = 0.8
-	// A poller is retired if the others then have at most mergedUtilization on average.
+	// Pollers are retired while the others then have at most mergedUtilization on average.
 	mergedUtilization = 0.5
 	balanceInterval   = 50 * time.Millisecond
 	// retirementDelay follows each change, so that an uneven load does not move streams in every interval.
@@ -68,14 +68,15 @@ func (g *classGroup) evaluateLoadLocked(now time.Time) {
 		totalUtilization += utilization
 		needsHelp = needsHelp || utilization > maxUtilization && p.countStreams() > 1
 	}
+	requiredCount := int(totalUtilization/mergedUtilization) + 1
 	switch activeCount := len(g.listActivePollersLocked()); {
 	case needsHelp && g.retiredCount > 0:
 		g.retiredCount--
 	case needsHelp && activeCount < g.maxPollerCount:
 		// Without descriptors for another poller, the present ones continue.
 		_, _ = g.addPollerLocked()
-	case !needsHelp && totalUtilization < mergedUtilization*float64(activeCount-1) && now.Sub(g.changeTime) > retirementDelay:
-		g.retiredCount++
+	case !needsHelp && requiredCount < activeCount && now.Sub(g.changeTime) > retirementDelay:
+		g.retiredCount += activeCount - requiredCount
 	default:
 		return
 	}

@@ -52,3 +52,28 @@ func TestSurplusFilesAreFreedGradually(t *testing.T) {
 		})
 	}
 }
+
+// The size of a log falls with each wave of checkpoints, and then rises again.
+func TestBusyLogKeepsFilesBetweenItsPeaks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peakKeyCount = 32
+		fileSystem := memdisk.New(memdisk.Options{})
+		log := openCompactingTable(t, fileSystem, Options{})
+		commitSlowly := func(duration time.Duration) {
+			for range duration / time.Second {
+				log.commitKeys(t, 1, testSegmentSize/4)
+				time.Sleep(time.Second)
+			}
+		}
+		log.commitKeys(t, peakKeyCount, testSegmentSize/2)
+		synctest.Wait()
+		peakSize := fileSystem.GetUsedBytes()
+		for key := range uint32(peakKeyCount) {
+			log.freeKey(key)
+		}
+		commitSlowly(busyShrinkInterval - shrinkInterval)
+		require.GreaterOrEqual(t, fileSystem.GetUsedBytes(), peakSize)
+		commitSlowly(2 * busyShrinkInterval)
+		require.Less(t, fileSystem.GetUsedBytes(), peakSize-peakKeyCount*testSegmentSize/4)
+	})
+}
