@@ -6,7 +6,9 @@ import (
 )
 
 // FoldAll folds every shard.
-func (s *Store) FoldAll() error { return s.evacuateSegment(context.Background(), math.MaxUint64) }
+func (s *Store) FoldAll() error {
+	return s.evacuateSegment(context.Background(), math.MaxUint64, false)
+}
 
 // FoldLargeDeltas folds a shard as a lack of memory does.
 func (s *Store) FoldLargeDeltas(key Key) error {

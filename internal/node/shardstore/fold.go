@@ -17,7 +17,7 @@ var errNotRetained = errors.New("cannot retain deltas")
 // foldShard moves the shard's runs into its files, trims the files, and rewrites
 // the header at the end of the log. Parts and reads continue meanwhile.
 //
-// A fold that only has to free memory is incremental: it may retain small deltas in the log, and leave several runs and gaps in a run file.
+// A fold that only has to free memory or log space is incremental: it may retain small deltas in the log, and leave several runs and gaps in a run file.
 func (s *Store) foldShard(ctx context.Context, shard *shard, isIncremental bool) (err error) {
 	pace := &pacer{ctx: ctx, store: s, shard: shard}
 	if err := pace.waitForPause(); err != nil {

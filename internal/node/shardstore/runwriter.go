@@ -68,8 +68,7 @@ func (w *runWriter) appendDelta(change *overlayDelta) error {
 	current.addSlot(change.slot)
 	current.maxStamp, w.result.reference.End = max(current.maxStamp, change.stamp), max(w.result.reference.End, change.slot+1)
 
-	start, block := len(w.buffer), change.Block
-	block.Index = uint64(change.slot)
+	start, block := len(w.buffer), delta.Block{Index: uint64(change.slot), Checksum: change.Checksum, Ranges: change.Ranges}
 	w.buffer = delta.AppendBlock(binary.AppendUvarint(w.buffer, change.stamp), block)
 	for pageStart := int(alignToPage(int64(start))); pageStart < len(w.buffer); pageStart += runPageSize {
 		var pageHeader [pageHeaderSize]byte

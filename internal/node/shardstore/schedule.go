@@ -177,11 +177,13 @@ func (p *foldPool) foldLargestShards(ctx context.Context) {
 	}
 }
 
-// evacuateSegment frees the log's entries up to segment.
-func (s *Store) evacuateSegment(ctx context.Context, segment uint64) error {
+// evacuateSegment frees the log's entries up to segment. With isIncremental, that applies to the folds of the shards
+// with run files, which retain no deltas in the log.
+func (s *Store) evacuateSegment(ctx context.Context, segment uint64, isIncremental bool) error {
 	isInSegment := func(candidate *foldCandidate) bool { return candidate.oldestSegment <= segment }
 	return s.visitSelectedShards(ctx, isInSegment, func(shard *shard) error {
-		switch err := s.foldShard(ctx, shard, false); {
+		state := shard.getHeader()
+		switch err := s.foldShard(ctx, shard, isIncremental && !state.RunFiles.isEmpty()); {
 		case err == nil || ctx.Err() != nil:
 			return err
 		case wire.IsDiskFullError(err):

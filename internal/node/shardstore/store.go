@@ -202,7 +202,7 @@ func (s *Store) Recover(ctx context.Context) error {
 	}
 	ctx, s.stopTasks = context.WithCancel(context.WithoutCancel(ctx))
 	s.isRecovered.Store(true)
-	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment) })
+	s.log.StartCompaction(func(segment uint64) error { return s.evacuateSegment(ctx, segment, true) })
 	s.tasks.Go(func() { s.runFolds(ctx) })
 	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })

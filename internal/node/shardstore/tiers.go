@@ -1,5 +1,7 @@
 package shardstore
 
+import "slices"
+
 // A fold for lack of memory adds a run to the newer run file. How many earlier runs it merges depends on the shard's reads:
 // each run costs a read of its blocks one more page, and each merge writes its deltas again. Clients read a shard from one
 // replica, so the other two merge lazily. journal/compaction-cost.md compares the policies.
@@ -11,8 +13,8 @@ const (
 	maxNewerRunCount = 16
 	// newerRunsDivisor is the least ratio of a shard to the runs that follow its oldest one.
 	newerRunsDivisor = 8
-	// reusedFileDivisor is the least ratio of a shard to a run file with gaps.
-	reusedFileDivisor = 4
+	// reusedFileDivisor is the least ratio of a shard to its run files, if those have gaps.
+	reusedFileDivisor = 3
 	// ownFileRunSize is the size from which a run that replaces a whole file gets a new one. That costs little beside the merge, and leaves no gap.
 	ownFileRunSize = 4 << 20
 	// writeBackCost is the bytes that a merge copies in about the time of a small write-back with its flush.
@@ -62,7 +64,11 @@ func planTieredFold(state *header, file *runFileIndex, runs []*run, extent slot,
 		plan.maxRunSize += merged.IndexEnd - merged.offset
 	}
 	offset, _ := file.findGap(plan.maxRunSize)
-	if plan.keptRunCount == 0 && plan.maxRunSize >= ownFileRunSize || offset+plan.maxRunSize > shardSize/reusedFileDivisor {
+	filesSize := offset + plan.maxRunSize
+	if plan.firstLevel == newerLevel {
+		filesSize += state.RunFiles[olderLevel].Size
+	}
+	if plan.keptRunCount == 0 && plan.maxRunSize >= ownFileRunSize || filesSize > shardSize/reusedFileDivisor {
 		return foldPlan{firstLevel: plan.firstLevel, writesRunFile: true}
 	}
 	plan.reusedFile, plan.writesNewerFile = file, true
@@ -72,8 +78,8 @@ func planTieredFold(state *header, file *runFileIndex, runs []*run, extent slot,
 // countKeptRuns returns the number of the oldest runs that a lazy fold of addedSize bytes does not merge.
 func countKeptRuns(runs []*runIndex, addedSize int64) int {
 	keptCount, laterSize := len(runs), addedSize
-	for position := len(runs) - 1; position >= 0; position-- {
-		size := runs[position].getSize()
+	for position, stored := range slices.Backward(runs) {
+		size := stored.getSize()
 		if len(runs)-position+1 >= minTierRunCount && laterSize >= tierSizeRatio*size {
 			keptCount = position
 		}

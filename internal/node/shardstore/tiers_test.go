@@ -200,3 +200,16 @@ func TestFailedWriteEndsReuseOfRunFile(t *testing.T) {
 	require.NoError(t, r.FoldLargeDeltas(testKey))
 	r.requireCurrent(history)
 }
+
+func TestMergeKeepsRunsOfShardWithReadsInCache(t *testing.T) {
+	r, history := createTiers(t, 0)
+	readCount := r.countOperations(memdisk.OperationRead, ".run")
+	for range 4 {
+		r.writeCommits(history, 1, listBlocks(12, wideBlockCount, 3))
+		r.CountReads(testKey, eagerReadCount)
+		require.NoError(t, r.FoldLargeDeltas(testKey))
+		require.NotNil(t, r.ReadPointBlocks(createPointRead(history)))
+	}
+	require.Zero(t, readCount.Load())
+	r.requireCurrent(history)
+}
