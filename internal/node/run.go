@@ -64,7 +64,8 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 	defer network.Close()
 
 	// The unfolded deltas are most of the heap, and by default the collector would double their cost.
-	heapgoal.Follow(func(int64) int64 { return heapGoal })
+	// A small heap would be collected every second, and each collection delays commits.
+	heapgoal.FollowFixedGoal(heapGoal)
 	failures := make(chan error, 1)
 	var server atomic.Pointer[transport.Server]
 	options := Options{

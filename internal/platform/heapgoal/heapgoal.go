@@ -14,19 +14,29 @@ import (
 const (
 	defaultPercent = 100
 	minPercent     = 20
+	// maxFixedPercent keeps a nearly empty heap small, whatever its fixed goal.
+	maxFixedPercent = 400
 )
 
 // Follow sets GOGC after each collection so that the heap stays within the bytes that getGoal
 // returns for its live size, as far as minPercent allows. It does nothing if $GOGC is set.
-func Follow(getGoal func(liveSize int64) int64) {
+func Follow(getGoal func(liveSize int64) int64) { startController(getGoal, defaultPercent) }
+
+// FollowFixedGoal is Follow that also collects less often than by default while the live heap is far below goal.
+func FollowFixedGoal(goal int64) {
+	startController(func(int64) int64 { return goal }, maxFixedPercent)
+}
+
+func startController(getGoal func(liveSize int64) int64, maxPercent int64) {
 	if os.Getenv("GOGC") == "" {
-		(&controller{getGoal: getGoal, percent: defaultPercent}).watchCollection()
+		(&controller{getGoal: getGoal, maxPercent: maxPercent, percent: defaultPercent}).watchCollection()
 	}
 }
 
 type controller struct {
-	getGoal func(liveSize int64) int64
-	percent int
+	getGoal    func(liveSize int64) int64
+	maxPercent int64
+	percent    int
 }
 
 func (c *controller) watchCollection() {
@@ -39,14 +49,14 @@ func (c *controller) adjustPercent() {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	liveSize := int64(samples[0].Value.Uint64())
-	if percent := computePercent(liveSize, c.getGoal(liveSize)); percent != c.percent {
+	if percent := computePercent(liveSize, c.getGoal(liveSize), c.maxPercent); percent != c.percent {
 		c.percent = percent
 		debug.SetGCPercent(percent)
 	}
 }
 
 // computePercent returns a multiple of minPercent, because each change stops the world.
-func computePercent(liveSize, goal int64) int {
+func computePercent(liveSize, goal, maxPercent int64) int {
 	percent := (goal - liveSize) * 100 / max(liveSize, 1)
-	return int(min(max(percent-percent%minPercent, minPercent), defaultPercent))
+	return int(min(max(percent-percent%minPercent, minPercent), maxPercent))
 }

@@ -12,7 +12,10 @@ import (
 
 func TestPercentKeepsHeapWithinGoal(t *testing.T) {
 	for liveSize, expected := range map[int64]int{0: 100, 50: 100, 60: 60, 70: 40, 90: 20, 500: 20} {
-		require.Equal(t, expected, computePercent(liveSize, 100), "liveSize %d", liveSize)
+		require.Equal(t, expected, computePercent(liveSize, 100, defaultPercent), "liveSize %d", liveSize)
+	}
+	for liveSize, expected := range map[int64]int{0: 400, 25: 300, 50: 100, 90: 20} {
+		require.Equal(t, expected, computePercent(liveSize, 100, maxFixedPercent), "liveSize %d", liveSize)
 	}
 }
 
