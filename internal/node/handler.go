@@ -66,6 +66,9 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	}
 	switch request := request.(type) {
 	case *wire.Append:
+		if responder.GetTrafficClass() == transport.ClassCommit {
+			n.isCommitBatchOpen.Store(true)
+		}
 		n.appendRecords(c, peer, request)
 	case *wire.Seal:
 		state, sequence, err := n.sealLog(request)
@@ -173,8 +176,10 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 // FinishBatch implements transport.Handler. It is the group commit.
 func (n *Node) FinishBatch(class transport.TrafficClass) {
 	if class == transport.ClassCommit {
+		n.isCommitBatchOpen.Store(false)
 		n.locks.Flush()
-	} else {
+	} else if !n.isCommitBatchOpen.Load() {
+		// A flush of the first records of an open batch would make its other records wait for two flushes.
 		n.locks.StartFlush()
 	}
 }

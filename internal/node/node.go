@@ -88,6 +88,8 @@ type Node struct {
 	shardWrites    shardWrites
 	// stalls is options.FileSystem.
 	stalls *disk.StallDetector
+	// isCommitBatchOpen says that the commit poller is about to flush all entries that have been appended.
+	isCommitBatchOpen atomic.Bool
 	// isDiskSlow is set during awaitFastWrite.
 	isDiskSlow atomic.Bool
 

@@ -1,26 +1,33 @@
 package node
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 )
 
-// rateMeter derives a rate from a counter. It has no timer.
+// rateMeter derives a rate from a counter. It has no timer, and no lock, because every reply reads it.
 type rateMeter struct {
-	mutex     sync.Mutex
-	lastTime  time.Duration
-	lastCount uint64
-	rate      uint32
+	last atomic.Pointer[rateSample]
+}
+
+type rateSample struct {
+	time  time.Duration
+	count uint64
+	rate  uint32
 }
 
 // updateRate returns the recent increase per second of a counter that has reached count at now.
 func (m *rateMeter) updateRate(count uint64, now time.Duration) uint32 {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if elapsed := now - m.lastTime; elapsed >= servertiming.RecordRateInterval && count >= m.lastCount {
-		m.rate, m.lastCount, m.lastTime = uint32(float64(count-m.lastCount)/elapsed.Seconds()), count, now
+	var last rateSample
+	stored := m.last.Load()
+	if stored != nil {
+		last = *stored
 	}
-	return m.rate
+	if elapsed := now - last.time; elapsed >= servertiming.RecordRateInterval && count >= last.count {
+		last = rateSample{now, count, uint32(float64(count-last.count) / elapsed.Seconds())}
+		m.last.CompareAndSwap(stored, new(last))
+	}
+	return last.rate
 }
