@@ -3,9 +3,11 @@ package agent
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
@@ -16,7 +18,12 @@ import (
 const (
 	noHandle  = -1
 	futexWake = 1
+	// maxReadGap is how long the agent spins for the next miss of a lone query. A wake-up on each side would double the time of each.
+	maxReadGap = 200 * time.Microsecond
 )
+
+// busyCount is the number of running calls, apart from waits for locks.
+var busyCount atomic.Int32
 
 // channel serves the requests of one connection at a time. Each of its requests has a goroutine from its first use on.
 type channel struct {
@@ -95,20 +102,39 @@ func (c *channel) stopServers() {
 func (c *channel) runServer(requestIndex uint32) {
 	s, request := c.session, &c.memory.Requests[requestIndex]
 	call := engine.Call{Message: new(engineabi.Message), Queue: c.memory.Queue[:], State: &c.memory.File}
+	var readEndTime time.Time
 	for range c.submissions[requestIndex] {
-		if s.memory.State.Status.Load() < engineabi.SessionDraining {
-			continue // The worker may have reported a failure already.
-		}
-		if err := c.serveRequest(requestIndex, &call); err != nil {
-			s.cancel(err)
-		} else if request.State.Swap(engineabi.AgentRequestComplete) == engineabi.AgentRequestAwaited {
-			_, _, _ = syscall.RawSyscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(&request.State)), futexWake, 1)
+		// After a revocation, the worker may have reported a failure already.
+		for isSubmitted := true; isSubmitted && s.memory.State.Status.Load() >= engineabi.SessionDraining; {
+			isChained := request.Message.Operation == engineabi.OpRead && time.Since(readEndTime) < maxReadGap
+			if err := c.serveRequest(requestIndex, &call); err != nil {
+				s.cancel(err)
+				break
+			}
+			spins := isChained && busyCount.Load() == 0 && runtime.GOMAXPROCS(0) > 1 && s.ctx.Err() == nil
+			if spins {
+				request.IsPolled.Store(1)
+			}
+			if request.State.Swap(engineabi.AgentRequestComplete) == engineabi.AgentRequestAwaited {
+				_, _, _ = syscall.RawSyscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(&request.State)), futexWake, 1)
+			}
+			if call.Operation == engineabi.OpRead {
+				readEndTime = time.Now()
+			}
+			isSubmitted = spins && pollRequest(request)
 		}
 	}
 	if handle := c.handle.Load(); requestIndex == engineabi.CallRequestIndex && handle != noHandle {
 		c.handle.Store(noHandle)
 		s.worker.AbortFile(uint32(handle))
 	}
+}
+
+func pollRequest(request *engineabi.AgentRequest) (isSubmitted bool) {
+	for startTime := time.Now(); request.IsPolled.Load() != 0 && time.Since(startTime) < maxReadGap; {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+	return request.IsPolled.Swap(0) == 0
 }
 
 func getRequestIndex(operation engineabi.Operation) uint32 {
@@ -125,6 +151,10 @@ func getRequestIndex(operation engineabi.Operation) uint32 {
 // serveRequest reuses the buffers of call. It returns an error for an invalid request.
 func (c *channel) serveRequest(requestIndex uint32, call *engine.Call) (err error) {
 	defer panics.Capture(&err)
+	if requestIndex != engineabi.WaitRequestIndex {
+		busyCount.Add(1)
+		defer busyCount.Add(-1)
+	}
 	request, payload, handle := &c.memory.Requests[requestIndex], c.memory.Payload[:], c.handle.Load()
 	if *call.Message = request.Message; requestIndex == engineabi.ScanRequestIndex {
 		payload = c.memory.ScanPayload[:]

@@ -76,7 +76,9 @@ type AgentRequest struct {
 	// Next is the number of the request that was submitted before, or 0.
 	Next atomic.Uint32
 	// State is a futex word.
-	State         atomic.Uint32
+	State atomic.Uint32
+	// IsPolled is 1 while the agent spins for the next call. A worker that clears it has submitted that call, without the queue.
+	IsPolled      atomic.Uint32
 	Code, LogSize int32
 }
 

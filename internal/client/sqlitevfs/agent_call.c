@@ -1,5 +1,6 @@
 // Carries a request to the agent through the memory of a channel.
 #include <linux/futex.h>
+#include <sched.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/param.h>
@@ -7,6 +8,8 @@
 #include <unistd.h>
 
 #include "agent.h"
+
+enum { MAX_READ_SPIN_NANOSECONDS = 500000 };
 
 static int get_request_index(int operation) {
     return operation == OP_REPORT_SCAN     ? SCAN_REQUEST_INDEX
@@ -50,6 +53,10 @@ void picket_start_agent_request(picket_channel *channel, picket_request *request
     shared->message = request->message;
     shared->state = AGENT_REQUEST_PENDING;
     request->state = REQUEST_PENDING;
+    if ((request->is_chained =
+             LOAD(shared->is_polled) && COMPARE_AND_SWAP(shared->is_polled, &(uint32_t){1}, 0))) {
+        return;
+    }
     uint32_t number = 1 + (channel - session->channels) * REQUESTS_PER_CHANNEL + index, next = 0;
     do {
         shared->next = next;
@@ -78,6 +85,12 @@ void picket_finish_agent_request(picket_channel *channel, picket_request *reques
     picket_agent_request *shared = &channel->memory->requests[get_request_index(operation)];
     if (request->state == REQUEST_COMPLETE) {
         return;
+    }
+    if (request->is_chained && operation == OP_READ) {
+        int64_t end_time = picket_read_boot_time() + MAX_READ_SPIN_NANOSECONDS;
+        while (LOAD(shared->state) == AGENT_REQUEST_PENDING && picket_read_boot_time() < end_time) {
+            sched_yield();
+        }
     }
     if (!wait_for_agent(channel->session, &shared->state)) {
         return fail_request(channel, request,

@@ -287,10 +287,11 @@ typedef struct {
     picket_message message;
     uint32_t next;
     uint32_t state;
+    uint32_t is_polled;
     int32_t code;
     int32_t log_size;
 } picket_agent_request;
-_Static_assert(sizeof(picket_agent_request) == 56, "expected the size in Go");
+_Static_assert(sizeof(picket_agent_request) == 64, "expected the size in Go");
 
 typedef struct {
     picket_agent_request requests[3];
@@ -300,12 +301,12 @@ typedef struct {
     uint8_t payload[65536];
     uint8_t queue[262144];
 } picket_channel_memory;
-_Static_assert(sizeof(picket_channel_memory) == 334152, "expected the size in Go");
+_Static_assert(sizeof(picket_channel_memory) == 334176, "expected the size in Go");
 
 typedef struct {
     picket_session_state state;
     picket_channel_memory channels[8192];
 } picket_session_memory;
-_Static_assert(sizeof(picket_session_memory) == 2737373384, "expected the size in Go");
+_Static_assert(sizeof(picket_session_memory) == 2737569992, "expected the size in Go");
 
 #endif
