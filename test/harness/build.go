@@ -71,6 +71,9 @@ func buildOnce(t testing.TB, name string, arguments ...string) string {
 		return filepath.Join(directory, name)
 	}
 	outputPath := filepath.Join(GetRootDirectory(), "bin", "test", name)
+	if filepath.Ext(name) == ".so" { // The extension would start a picket beside it as its agent, which may be stale or lack the race detector.
+		outputPath = filepath.Join(filepath.Dir(outputPath), "lib", name)
+	}
 	build, _ := builds.LoadOrStore(outputPath, sync.OnceValue(func() error {
 		if err := os.MkdirAll(filepath.Dir(outputPath), 0o755); err != nil {
 			return err

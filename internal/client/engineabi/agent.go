@@ -5,8 +5,6 @@ import "sync/atomic"
 // This file has the transport between a worker, which is a process with share=host, and the agent. See docs/design/agent.md.
 
 const (
-	// AgentVersion rises with each released change of this package or of sqlitevfs/cache.h.
-	AgentVersion = 1
 	// MaxChannelCount limits the connections of a session.
 	MaxChannelCount = 8192
 	// ChannelQueueCapacity is the size in bytes of a write queue.
