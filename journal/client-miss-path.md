@@ -15,7 +15,7 @@ A transaction inserts a row with an index entry, and updates a random row. Its t
 | Index leaves and interior pages | 0 at first. The index gains a leaf every 290 commits, and outgrows the cache |
 | Diffs and checkpoints | 0: a page that is not cached is logged whole |
 | Extents and other speculative reads | Only while the cache has room. With a small index, a run has 1.00 reads for each commit, hedges included |
-| Checkpoints | 0.098 parts on the nodes, which is 0.033 batches. With 7 shards that makes one write of the lock object for about 200 commits |
+| Checkpoints | 0.098 parts on the nodes, which is 0.033 batches. With 8 shards that makes one write of the lock object for about 245 commits |
 
 Wrong guess: speculative reads waste much. The waste was in the cache. It had five eighths of the budget, and a quarter of it held leaves that are never read again. So 47% of the budget held reused blocks.
 
@@ -66,6 +66,17 @@ A miss passed SQLite's thread, the dispatcher, a worker, the read poller, the wo
 The dispatcher encodes all misses that it finds, and then writes once to each node. One timer covers all reads in flight, and fires about every 3 ms.
 A read that is overdue is repeated, to its node and the next at once. Decoding the reply still allocates two small objects.
 The Go driver has no dispatcher, and keeps the ordinary read on its own thread. So does a reader without a lease.
+
+`fleet run large --workload read --databases 32 --rows 23000 --memory-budget-mib 8 --page-cache-percent 100` has 0.97 misses for each query. These are three alternating runs at a load average
+of 130 to 205, in µs for each query, SQLite's own work included:
+
+| | Packets for each query | Client | Storage |
+|---|---|---|---|
+| A worker for each miss | 0.72 | 92, 74, 88 | 42, 33, 39 |
+| No worker, and a write for each miss, as on 120 nodes | 0.70 | 62, 84, 88 | 31, 38, 44 |
+| **No worker, and a write for each node** | 0.37 | 59, 63, 62 | 26, 27, 27 |
+
+Wrong guess: the worker is the main cost. On cores that are never idle, most of the gain comes from shared packets, which a large cluster hardly has. The packets are counted as the nodes' socket reads.
 
 ## The default size
 
