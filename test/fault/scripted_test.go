@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/test/fault/history"
@@ -60,8 +62,12 @@ func (i *injector) settleOnMajority(pausedIndexes ...int) {
 	i.requireCommits()
 	resumeProcessFaults := sync.OnceFunc(i.recorder.DelayProcessFaults())
 	defer resumeProcessFaults()
-	applyToServers(nodes[:3], (*harness.Server).Kill)
-	outage := &history.Event{Kind: history.Outage, Start: i.recorder.GetTime()}
+	outage := &history.Event{Kind: history.Outage}
+	waitForRead, err := i.recorder.CommitAcrossOutage(i.t.Context(), func() {
+		applyToServers(nodes[:3], (*harness.Server).Kill)
+		outage.Start = i.recorder.GetTime()
+	})
+	require.NoError(i.t, err)
 	time.Sleep(timing.OperationTimeout)
 	i.recorder.AddEvent(outage)
 	for _, index := range pausedIndexes {
@@ -75,6 +81,7 @@ func (i *injector) settleOnMajority(pausedIndexes ...int) {
 	time.Sleep(2*time.Second + 2**lease)
 	resumeProcessFaults()
 	i.requireCommits()
+	require.NoError(i.t, waitForRead())
 }
 
 // pauseTwoNodes returns a third node, once the writers commit without the two.

@@ -153,18 +153,27 @@ func (s *session) runOperation(connection int) bool {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if !s.hasFailed && !s.executeRandomOperation(connection) {
-		setCause := func(output string, event *history.Event) { event.Cause = output }
-		s.writer.executeOperation(s.newEvent(history.Diagnose, connection), setCause, "PRAGMA picket_last_error")
-		// A connection that still reads after an error must have the right state, and goes on.
-		// With the savepoint, ROLLBACK is valid whether or not SQLite has ended the transaction.
-		s.hasFailed = !s.configureConnection(connection, nil, "SAVEPOINT cleanup", "ROLLBACK") || !s.readHead(history.Read, connection)
+		s.hasFailed = !s.recoverFromError(connection)
 	}
 	return !s.hasFailed
 }
 
-func (s *session) executeRandomOperation(connection int) bool {
+// recoverFromError reports whether the connection still reads. It must then have the right state, and goes on.
+func (s *session) recoverFromError(connection int) bool {
+	setCause := func(output string, event *history.Event) { event.Cause = output }
+	s.writer.executeOperation(s.newEvent(history.Diagnose, connection), setCause, "PRAGMA picket_last_error")
+	// With the savepoint, ROLLBACK is valid whether or not SQLite has ended the transaction.
+	return s.configureConnection(connection, nil, "SAVEPOINT cleanup", "ROLLBACK") && s.readHead(history.Read, connection)
+}
+
+func (s *session) newCommitEvent(connection int) *history.Event {
 	event := s.newEvent(history.Commit, connection)
 	event.Parent, event.IsWAL = s.head, s.isWAL
+	return event
+}
+
+func (s *session) executeRandomOperation(connection int) bool {
+	event := s.newCommitEvent(connection)
 	switch draw := rand.IntN(2000); {
 	case draw < 1:
 		return s.configureConnection(connection, nil, "VACUUM")
@@ -177,12 +186,16 @@ func (s *session) executeRandomOperation(connection int) bool {
 	case draw < 57:
 		return s.configureConnection(connection, nil, "PRAGMA picket_drop_cache")
 	}
+	return s.executeTransaction(event)
+}
+
+func (s *session) executeTransaction(event *history.Event) bool {
 	isSuccess := s.writer.executeOperation(event, nil, s.writer.database.generateTransaction(event)...)
 	if isSuccess && event.Kind == history.Commit {
 		s.head = event.Transaction
 		s.writer.recorder.commitCount.Add(1)
 		if s.writer.recorder.options.UsesStreams && rand.IntN(commitsPerStatus) == 0 {
-			return s.recordStatus(connection)
+			return s.recordStatus(event.Connection)
 		}
 	}
 	return isSuccess
