@@ -59,8 +59,11 @@ func (c *cluster) runOperator(lost *nodeHost) {
 		if row == nil || row.State == placement.NodeActive || row.IsUp {
 			continue
 		}
+		// A zone's third node cannot replace a member in another zone.
+		zones, zoneSizes := placement.NewZoneTable(evaluated.Map), map[placement.NodeID]int{}
 		for _, other := range evaluated.Map.Nodes {
-			if other.State == placement.NodeActive && other.IsUp {
+			if other.State == placement.NodeActive && other.IsUp && zoneSizes[zones[other.ID]] < 2 {
+				zoneSizes[zones[other.ID]]++
 				activeCount++
 			}
 		}
