@@ -27,7 +27,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 		if request.IsStored && peer.Role != transport.RoleAdmin {
 			return fmt.Errorf("%w: the stored map needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, peer.Role)
 		}
-	case *wire.Heartbeat:
+	case *wire.Heartbeat, *wire.GetLatencies:
 		if peer.Role != transport.RoleNode {
 			return fmt.Errorf("%w: %T needs a node certificate, not a %s certificate", wire.StatusDenied, request, peer.Role)
 		}

@@ -102,6 +102,8 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		}
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
+	case *wire.GetLatencies:
+		c.queueReply(new(n.getLatencies()), nil)
 	case *wire.GetMap:
 		c.queueReply(n.createMapUpdate(request))
 	case *wire.ListShards:

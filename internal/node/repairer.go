@@ -17,14 +17,15 @@ func (n *Node) createRepairer(layout placement.Layout) *repair.Repairer {
 	options := n.options.RepairOptions
 	options.NodeID, options.Layout, options.Store, options.Hints = n.options.ID, layout, n.shards, n.hints
 	options.Network, options.GetMap, options.Seed, options.Logger = n.options.Network, n.getRegisteredMap, n.bootID, n.options.Logger
-	options.BeginCopy = n.beginShardCopy
-	options.GetLatencies = func() repair.Latencies {
-		return repair.Latencies{
-			Appends: n.requestLatencies[wire.OperationAppend].GetDistribution(), Reads: n.requestLatencies[wire.OperationReadBlocks].GetDistribution(),
-		}
-	}
+	options.BeginCopy, options.GetLatencies = n.beginShardCopy, n.getLatencies
 	options.IsServingCommits = func() bool { return n.locks.GetFlushLatency() > 0 }
 	options.ScrubPosition, _ = disk.ReadFile(n.options.FileSystem, scrubPositionPath, maxScrubPositionSize) // Without it a new pass starts.
 	options.SaveScrubPosition = func(content []byte) error { return disk.ReplaceFile(n.options.FileSystem, scrubPositionPath, content) }
 	return repair.New(options)
+}
+
+func (n *Node) getLatencies() wire.Latencies {
+	return wire.Latencies{
+		Appends: n.requestLatencies[wire.OperationAppend].GetDistribution(), Reads: n.requestLatencies[wire.OperationReadBlocks].GetDistribution(),
+	}
 }

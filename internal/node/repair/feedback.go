@@ -2,23 +2,24 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
-	"github.com/pumice-fleetworks/picket/internal/platform/latency"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
 	// The share is the mean number of pages in progress beside commits; see journal/rebuilds.md.
 	// minShare lets a rebuild end on a machine where any repair raises the latency.
 	minShare     = 1.0 / 8
-	initialShare = 1.0 / 2
+	initialShare = 1.0 / 4
 	maxShare     = workersPerQueue
 	// Each comparison multiplies the share by one of these.
-	shareIncrease = 1.4
-	shareDecrease = 0.7
+	shareIncrease = 1.25
+	shareDecrease = 0.75
 	// Repair may raise the node's latency to maxLatencyFactor times the baseline, plus latencySlack. The
 	// factor leaves a margin for the target of 1.5. The slack is small beside a commit's time in the client and the network.
 	maxLatencyFactor = 1.25
@@ -29,29 +30,17 @@ const (
 	feedbackPeriod = 467 * time.Millisecond
 	pauseDuration  = 80 * time.Millisecond
 	drainDuration  = 20 * time.Millisecond
-	// A comparison needs minSampleCount requests on each side. Its baseline also has the pauses of earlier comparisons.
-	minSampleCount      = 100
+	// A comparison needs minSampleCount requests on each side.
+	minSampleCount = 100
+	// A window has pausesPerWindow pauses, and so is as long as the rest of a period. The baseline is the median of the latest
+	// windows. Queues that repair has built outlast a pause, and would otherwise raise the baseline and with it the share.
+	pausesPerWindow     = 6
 	baselineWindowCount = 16
 )
 
-// Latencies has the times that the node has taken for the requests on which a transaction waits.
-type Latencies struct {
-	Appends, Reads latency.Distribution
-}
-
-// addInterval adds the samples that end has and start lacks.
-func (l *Latencies) addInterval(start, end *Latencies) {
-	l.Appends.AddSamples(&end.Appends)
-	l.Appends.RemoveSamples(&start.Appends)
-	l.Reads.AddSamples(&end.Reads)
-	l.Reads.RemoveSamples(&start.Reads)
-}
-
-func (l *Latencies) countSamples() uint64 { return l.Appends.CountSamples() + l.Reads.CountSamples() }
-
 // estimateTail returns the latency of a slow transaction that has one read.
-func (l *Latencies) estimateTail() time.Duration {
-	return l.Appends.EstimateQuantile(latencyQuantile) + l.Reads.EstimateQuantile(latencyQuantile)
+func estimateTail(latencies *wire.Latencies) time.Duration {
+	return latencies.Appends.EstimateQuantile(latencyQuantile) + latencies.Reads.EstimateQuantile(latencyQuantile)
 }
 
 // feedback gives repair the share of the node that the latency of transactions leaves.
@@ -110,33 +99,38 @@ func (f *feedback) measureUntilIdle(ctx context.Context) {
 	// A move waits for several periods between two groups, and keeps its share.
 	const maxIdlePeriodCount = 8
 	var samples comparison
-	resumed := f.options.GetLatencies()
+	machine := machineSampler{options: f.options}
+	resumed := machine.sampleLatencies(ctx)
+	f.recordLoad(machine.hasBusyNeighbor(), time.Time{})
 	for idleCount := 0; idleCount < maxIdlePeriodCount; idleCount++ {
-		if clock.Sleep(ctx, time.Until(time.Now().Truncate(feedbackPeriod).Add(feedbackPeriod))) != nil {
+		pauseStart := time.Now().Truncate(feedbackPeriod).Add(feedbackPeriod)
+		if clock.Sleep(ctx, time.Until(pauseStart)) != nil {
 			return
 		}
-		paused := f.options.GetLatencies()
+		pauseEnd := time.Now().Add(pauseDuration)
+		paused := machine.sampleLatencies(ctx)
 		if len(f.activity) == 0 {
 			resumed = paused
 			continue
 		}
 		<-f.activity
-		f.startPause(paused.countSamples() > resumed.countSamples())
-		samples.active.addInterval(&resumed, &paused)
+		f.recordLoad(paused.CountSamples() > resumed.CountSamples(), pauseEnd)
+		samples.active.AddInterval(&resumed, &paused)
 		_ = clock.Sleep(ctx, drainDuration) // The loop checks ctx.
-		drained := f.options.GetLatencies()
-		_ = clock.Sleep(ctx, pauseDuration-drainDuration)
-		resumed, idleCount = f.options.GetLatencies(), 0
-		samples.baselines[0].addInterval(&drained, &resumed)
+		drained := machine.sampleLatencies(ctx)
+		_ = clock.Sleep(ctx, time.Until(pauseEnd)-timerSlack)
+		resumed, idleCount = machine.sampleLatencies(ctx), 0
+		samples.paused.AddInterval(&drained, &resumed)
 		f.scaleShare(samples.takeFactor())
 	}
 }
 
-func (f *feedback) startPause(hasRequests bool) {
+// recordLoad pauses repair until pauseEnd if hasRequests.
+func (f *feedback) recordLoad(hasRequests bool, pauseEnd time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.hasRequests = hasRequests; hasRequests {
-		f.pauseEnd = time.Now().Add(pauseDuration)
+		f.pauseEnd = pauseEnd
 	}
 }
 
@@ -148,25 +142,30 @@ func (f *feedback) scaleShare(factor float64) {
 
 // comparison collects the samples for the next change of the share.
 type comparison struct {
-	active Latencies
-	// baselines has the newest first.
-	baselines [baselineWindowCount]Latencies
+	active wire.Latencies
+	// paused has the pauseCount pauses of the unfinished window.
+	paused     wire.Latencies
+	pauseCount int
+	// windowTails has the oldest first.
+	windowTails []time.Duration
 }
 
-// takeFactor returns the factor for the share and starts the next comparison. With too few samples it returns 1.
+// takeFactor follows each pause. It returns the factor for the share, which is 1 until there are enough samples.
 func (c *comparison) takeFactor() float64 {
-	var baseline Latencies
-	for index := range c.baselines {
-		baseline.addInterval(&Latencies{}, &c.baselines[index])
+	baseline, hasBaseline := estimateTail(&c.paused), c.paused.CountSamples() >= minSampleCount
+	if c.pauseCount++; hasBaseline && c.pauseCount >= pausesPerWindow {
+		c.windowTails = append(c.windowTails[max(len(c.windowTails)+1-baselineWindowCount, 0):], baseline)
+		c.paused, c.pauseCount = wire.Latencies{}, 0
 	}
-	if min(c.active.countSamples(), baseline.countSamples()) < minSampleCount {
+	if len(c.windowTails) > 0 {
+		baseline, hasBaseline = slices.Sorted(slices.Values(c.windowTails))[(len(c.windowTails)-1)/2], true
+	}
+	if !hasBaseline || c.active.CountSamples() < minSampleCount {
 		return 1
 	}
-	factor := shareIncrease
-	if float64(c.active.estimateTail()-latencySlack) > maxLatencyFactor*float64(baseline.estimateTail()) {
-		factor = shareDecrease
+	tail := estimateTail(&c.active)
+	if c.active = (wire.Latencies{}); float64(tail-latencySlack) > maxLatencyFactor*float64(baseline) {
+		return shareDecrease
 	}
-	copy(c.baselines[1:], c.baselines[:])
-	c.active, c.baselines[0] = Latencies{}, Latencies{}
-	return factor
+	return shareIncrease
 }

@@ -13,18 +13,31 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/latency"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// measureFeedback runs pages of 4 ms beside requests whose latency depends on the pages in progress.
+// neighborNetwork answers wire.GetLatencies.
+type neighborNetwork struct{ appends *latency.Histogram }
+
+func (n neighborNetwork) Send(_ transport.Endpoint, _ transport.TrafficClass, _ wire.Message, completion transport.Completion) {
+	completion.Complete(&wire.Reply{RecordRate: 1, Body: &wire.Latencies{Appends: n.appends.GetDistribution()}}, nil)
+}
+
+// measureFeedback runs pages of 4 ms beside a neighbor's requests, whose latency depends on the pages in progress.
 // It returns the mean number of those pages, and the mean latency.
 func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
 	const pageTime, duration = 4 * time.Millisecond, 20 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		var appends latency.Histogram
 		var runningCount, finishedCount atomic.Int64
-		shared := newFeedback(&Options{
-			IsServingCommits: func() bool { return true }, GetLatencies: func() Latencies { return Latencies{Appends: appends.GetDistribution()} },
-		})
+		clusterMap := &placement.Map{
+			Settings: placement.Settings{ClusterVersion: placement.HistoryVersion}, Nodes: []placement.Node{{ID: 1, MachineID: 1}, {ID: 2, MachineID: 1, IsUp: true}},
+		}
+		shared := New(Options{
+			NodeID: 1, Network: neighborNetwork{&appends}, IsServingCommits: func() bool { return false }, GetMap: func() *placement.Map { return clusterMap },
+		}).feedback
 		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		var goroutines sync.WaitGroup
@@ -51,9 +64,11 @@ func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed 
 	return meanPageCount, meanLatency
 }
 
-func TestRepairTakesAllWorkersIfLatencyRisesForAnotherReason(t *testing.T) {
-	pageCount, _ := measureFeedback(t, func(_ int64, elapsed time.Duration) time.Duration { return 2*time.Millisecond + elapsed/1000 })
-	require.Greater(t, pageCount, workersPerQueue/2.0)
+func TestRepairSpeedsUpAfterLatencyRisesForAnotherReason(t *testing.T) {
+	pageCount, _ := measureFeedback(t, func(_ int64, elapsed time.Duration) time.Duration {
+		return 2*time.Millisecond + min(elapsed, 2*time.Second)/500
+	})
+	require.Greater(t, pageCount, workersPerQueue/4.0)
 }
 
 func TestRepairStopsAtThePageCountThatRaisesLatency(t *testing.T) {
@@ -70,4 +85,14 @@ func TestRepairKeepsMinShareIfEveryPageRaisesLatency(t *testing.T) {
 		return time.Duration(1+10*pageCount) * time.Millisecond
 	})
 	require.InEpsilon(t, minShare, pageCount, 0.3)
+}
+
+// More than one page builds a queue that takes many pauses to drain.
+func TestQueueThatOutlastsThePausesLowersTheShare(t *testing.T) {
+	var queueTime time.Duration
+	pageCount, _ := measureFeedback(t, func(pageCount int64, _ time.Duration) time.Duration {
+		queueTime = min(max(queueTime+time.Duration(pageCount-1)*20*time.Microsecond, 0), 20*time.Millisecond)
+		return 2*time.Millisecond + queueTime
+	})
+	require.Less(t, pageCount, 1.2)
 }

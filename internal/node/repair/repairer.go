@@ -47,7 +47,7 @@ type Options struct {
 	// IsServingCommits reports whether repair must leave a part of the node to commits.
 	IsServingCommits func() bool
 	// GetLatencies returns those since the start of the process. The default has no samples.
-	GetLatencies func() Latencies
+	GetLatencies func() wire.Latencies
 	Seed         uint64
 	Logger       *slog.Logger
 	// Interval is the minimum time between rounds that nothing has requested.
@@ -125,7 +125,7 @@ func New(options Options) *Repairer {
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
 	options.MinRebuildSize = cmp.Or(options.MinRebuildSize, defaultMinRebuildSize)
 	if options.GetLatencies == nil {
-		options.GetLatencies = func() Latencies { return Latencies{} }
+		options.GetLatencies = func() wire.Latencies { return wire.Latencies{} }
 	}
 	feedback := newFeedback(&options)
 	r := &Repairer{

@@ -125,12 +125,7 @@ type NodeActivity struct {
 
 // CodeFields implements codec.Value.
 func (a *NodeActivity) CodeFields(c *codec.Codec) {
-	codec.CodeSlice(c, &a.Latencies, func(c *codec.Codec, distribution *latency.Distribution) {
-		codec.CodeInteger(c, &distribution.Sum)
-		for index := range distribution.Counts {
-			codec.CodeInteger(c, &distribution.Counts[index])
-		}
-	})
+	codec.CodeSlice(c, &a.Latencies, codeDistribution)
 	codec.CodeValues(c, &a.Observations)
 	codec.CodeValues(c, &a.Databases)
 }
