@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
+	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 )
 
 const (
@@ -63,6 +64,8 @@ type epoll struct {
 	tryPoll func(uintptr) bool
 	// idleWaiter is nil unless pollerOptions.parksWhenIdle is set.
 	idleWaiter *idleWaiter
+	// watcher is nil unless pollerOptions.eventLoop is set.
+	watcher *eventloop.Watcher
 	// urgency is nil unless pollerOptions.isUrgent is set.
 	urgency *blocking.Urgency
 
@@ -114,6 +117,10 @@ func (e *epoll) changeEvents(descriptor int, oldEvents, newEvents uint32) error 
 
 // waitEvents returns the ready descriptors, possibly none. The result is valid until the next call.
 func (e *epoll) waitEvents() ([]unix.EpollEvent, error) {
+	if e.watcher != nil {
+		e.watcher.AwaitInput(e.tryPoll)
+		return e.events[:e.eventCount], nil
+	}
 	if e.runtimePoller != nil {
 		err := e.runtimePoller.Read(e.tryPoll)
 		return e.events[:e.eventCount], err
@@ -186,6 +193,9 @@ func (e *epoll) interruptWait() {
 }
 
 func (e *epoll) closeDescriptors() {
+	if e.watcher != nil {
+		e.watcher.Close()
+	}
 	// close releases a descriptor even if it reports an error.
 	_ = e.wakeFile.Close()
 	_ = e.file.Close()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
+	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -33,6 +34,8 @@ type pollerOptions struct {
 	batchDelay time.Duration
 	// recoversPanics makes a panic close the stream that was being served, and not end the process.
 	recoversPanics bool
+	// eventLoop, if set, does the waiting. It needs blocksThread, which keeps the runtime's poller from waking a thread too.
+	eventLoop *eventloop.Loop
 }
 
 // poller is the goroutine that reads a set of streams, and that writes what
@@ -60,6 +63,12 @@ func startPoller(options pollerOptions) (*poller, error) {
 	}
 	if options.isUrgent {
 		instance.urgency = new(blocking.Urgency)
+	}
+	if options.eventLoop != nil {
+		if instance.watcher, err = options.eventLoop.WatchDescriptor(instance.descriptor); err != nil {
+			instance.closeDescriptors()
+			return nil, err
+		}
 	}
 	p := &poller{
 		pollerOptions: options,
