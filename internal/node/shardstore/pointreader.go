@@ -17,7 +17,7 @@ type PointReceiver interface {
 	FinishPointRead(blocks *wire.BlockRange)
 }
 
-// PointReader runs many small reads on one goroutine, which a slow disk does not block. It is not safe for concurrent use.
+// PointReader runs many small reads on one goroutine, which never waits. It is not safe for concurrent use.
 type PointReader struct {
 	store *Store
 	queue disk.ReadQueue

@@ -30,7 +30,7 @@ func (r *Read) setResult(size int, err error) {
 type ReadQueue interface {
 	// AddRead leaves read to the next Poll.
 	AddRead(read *Read)
-	// Poll starts the added reads, and appends the finished ones to finished. It waits for at most coalescingTimeout.
+	// Poll starts the added reads, and appends the finished ones to finished. It does not wait for the disk.
 	Poll(finished []*Read) []*Read
 	// Wait returns when the next Poll may find a finished read. It needs a started read that Poll has not returned.
 	Wait()

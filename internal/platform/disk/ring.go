@@ -6,29 +6,21 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// ringSize is the number of reads that a ring has in the kernel at once. Further ones wait in the process.
-	ringSize = 256
-	// A batch of at most maxCoalescedReadCount reads is awaited for up to coalescingTimeout. Its reads and the
-	// requests that arrive meanwhile then share one wake-up, which costs more than a read.
-	maxCoalescedReadCount = 16
-	coalescingTimeout     = 300 * time.Microsecond
-)
+// ringSize is the number of reads that a ring has in the kernel at once. Further ones wait in the process.
+const ringSize = 256
 
 // The following constants and structures are those of <linux/io_uring.h>.
 const (
 	operationRead = 22
 	// featureNativeWorkers marks Linux 5.12, which has everything that a ring uses.
-	featureNativeWorkers  = 1 << 9
-	enterGetEvents        = 1
-	enterExtendedArgument = 1 << 3
-	submissionsOffset     = 0x10000000
+	featureNativeWorkers = 1 << 9
+	enterGetEvents       = 1
+	submissionsOffset    = 0x10000000
 )
 
 type ringParameters struct {
@@ -55,11 +47,6 @@ type completionEntry struct {
 	result, _ int32
 }
 
-type waitArgument struct {
-	_              [2]uint64
-	timeoutAddress uint64
-}
-
 // ring is the ReadQueue on io_uring. It starts any number of reads with one system call, and finishes them with none.
 // journal/node-read-path.md says why it uses no library.
 type ring struct {
@@ -70,10 +57,6 @@ type ring struct {
 	completionHead, completionTail *atomic.Uint32
 	submissions                    *[ringSize]submissionEntry
 	completions                    *[2 * ringSize]completionEntry
-
-	// The kernel gets the addresses of these, so they must not be on a stack.
-	argument waitArgument
-	timeout  struct{ seconds, nanoseconds int64 }
 
 	added []*Read
 	// running is indexed by userData. It keeps the buffers alive while the kernel writes them.
@@ -153,11 +136,7 @@ func (r *ring) submitReads(finished []*Read) []*Read {
 	}
 	r.added = slices.Delete(r.added, 0, count)
 	r.submissionTail.Store(tail)
-	if len(finished) == 0 && count <= maxCoalescedReadCount {
-		r.enterKernel(count, count, coalescingTimeout)
-	} else {
-		r.enterKernel(count, 0, 0)
-	}
+	r.enterKernel(count, 0, 0)
 	// The kernel stops early if it lacks memory. No event would cause another attempt, so those reads fail.
 	for head := r.submissionHead.Load(); tail != head; r.submissionTail.Store(tail) {
 		tail--
@@ -167,11 +146,8 @@ func (r *ring) submitReads(finished []*Read) []*Read {
 }
 
 // enterKernel has no result, because the shared memory shows what the kernel has done.
-func (r *ring) enterKernel(submissionCount, minCompletionCount int, timeout time.Duration) {
-	r.timeout.seconds, r.timeout.nanoseconds = int64(timeout/time.Second), int64(timeout%time.Second)
-	r.argument.timeoutAddress = uint64(uintptr(unsafe.Pointer(&r.timeout)))
-	_, _, _ = unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), uintptr(submissionCount), uintptr(minCompletionCount),
-		enterGetEvents|enterExtendedArgument, uintptr(unsafe.Pointer(&r.argument)), unsafe.Sizeof(r.argument))
+func (r *ring) enterKernel(submissionCount, minCompletionCount int, flags uintptr) {
+	_, _, _ = unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(r.descriptor), uintptr(submissionCount), uintptr(minCompletionCount), flags, 0, 0)
 }
 
 func (r *ring) reapReads(finished []*Read) []*Read {
@@ -193,7 +169,7 @@ func (r *ring) finishRead(index uint64, result int32) *Read {
 	return read
 }
 
-func (r *ring) Wait() { r.enterKernel(0, 1, time.Second) }
+func (r *ring) Wait() { r.enterKernel(0, 1, enterGetEvents) }
 
 func (r *ring) GetDescriptor() int { return r.descriptor }
 
