@@ -54,10 +54,9 @@ func (s *Store) findShard(key Key) *shard {
 	if !s.IsRecovered() {
 		return nil
 	}
-	group := s.options.Layout.GetShardGroup(key.Name, key.Shard)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.groups[group][key]
+	value, _ := s.shardIndex.Load(key)
+	found, _ := value.(*shard)
+	return found
 }
 
 func (s *Store) findOrCreateShard(key Key) *shard {
@@ -74,6 +73,7 @@ func (s *Store) findOrCreateShard(key Key) *shard {
 			shard.header.Serial, shard.header.FoldedSerial = end, end
 		}
 		s.groups[group][key] = shard
+		s.shardIndex.Store(key, shard)
 		s.shardChangeCount.Add(1)
 	}
 	return s.groups[group][key]
@@ -84,6 +84,7 @@ func (s *Store) forgetShard(key Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.shardChangeCount.Add(1)
+	s.shardIndex.Delete(key)
 	if delete(s.groups[group], key); len(s.groups[group]) == 0 {
 		delete(s.groups, group)
 	}

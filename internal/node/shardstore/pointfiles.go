@@ -14,6 +14,9 @@ import (
 // cacheProbeCount is the number of blocks that must be in the page cache for their shard to count as cached.
 const cacheProbeCount = 8
 
+// cacheProbeInterval is the number of reads of a cached shard after which one tests that it still is.
+const cacheProbeInterval = 32
+
 // pointFiles are the files of one header of a shard, open for point reads. Every other
 // operation opens them by path. shard.pointFiles is nil, or matches shard.header.
 type pointFiles struct {
@@ -30,8 +33,9 @@ type openFiles struct {
 	// referenceCount counts shard.pointFiles and the running reads. The files are closed at 0.
 	referenceCount atomic.Int32
 	// isUnbuffered is false if the page cache had the shard when the files were opened, as after an import or a scan.
-	isUnbuffered bool
-	runFiles     [levelCount]disk.File
+	isUnbuffered      bool
+	bufferedReadCount atomic.Uint32
+	runFiles          [levelCount]disk.File
 	// frozen has an element for each file of the header's image. At most openFrozenFileCount become set.
 	frozen      []atomic.Pointer[blockFile]
 	frozenCount atomic.Int32
@@ -165,8 +169,7 @@ func (h *shard) reusePointFiles(next *header) *pointFiles {
 			(reference.ID == 0 || index != nil && f.runFiles[level].IsLinked())
 		f.addRuns(level, index)
 	}
-	// A buffered shard is opened again, which notices if it has left the page cache.
-	if !isValid || !f.isUnbuffered {
+	if !isValid {
 		f.releaseFiles()
 		return nil
 	}

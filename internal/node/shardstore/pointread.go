@@ -263,9 +263,7 @@ func (r *pointRead) acceptDiskRead(load *pageLoad, file *blockFile) bool {
 		return false
 	}
 	if load.kind == tablePage && !file.isCurrent() {
-		if r.shard.pointFiles.CompareAndSwap(r.files, nil) {
-			r.files.releaseFiles() // r has another reference.
-		}
+		r.retireFiles()
 		return false
 	}
 	if load.kind != blockPages {
@@ -274,6 +272,22 @@ func (r *pointRead) acceptDiskRead(load *pageLoad, file *blockFile) bool {
 		r.cache.StorePages(load.cacheKey, load.read.Buffer, readcache.LowPriority)
 	}
 	return true
+}
+
+// retireFiles makes the next read open the shard's files again.
+func (r *pointRead) retireFiles() {
+	if r.shard.pointFiles.CompareAndSwap(r.files, nil) {
+		r.files.releaseFiles() // r has another reference.
+	}
+}
+
+// hasLeftPageCache tests a sample of the reads of buffered files.
+func (r *pointRead) hasLeftPageCache() bool {
+	if len(r.loads) == 0 || r.files.isUnbuffered || r.files.bufferedReadCount.Add(1)%cacheProbeInterval != 0 {
+		return false
+	}
+	_, err := r.loads[0].file.ReadCachedAt(make([]byte, 1), r.loads[0].offset)
+	return err != nil
 }
 
 // getTableChecksum returns 0 if the table has no valid entry for the slot.

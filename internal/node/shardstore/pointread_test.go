@@ -180,13 +180,18 @@ func TestMissTakesOneDiskReadAlsoAfterFold(t *testing.T) {
 	require.InEpsilon(t, wideBlockCount/2, r.getCounter("shard_file_reads")-initialCount, 0.06)
 }
 
-func TestPointReadUsesPageCacheThatHasTheShard(t *testing.T) {
-	for isCached, counter := range map[bool]string{true: "shard_cached_reads", false: "shard_blocking_reads"} {
-		r, _ := createReplica(t, 48)
+func TestPointReadsUsePageCacheWhileItHasTheShard(t *testing.T) {
+	r, _ := createReplica(t, 48)
+	request := createBlockRead(12)
+	request.BlockCount = 2
+	for _, isCached := range []bool{true, false} {
 		r.fileSystem.SetCached(isCached)
-		require.NotNil(t, r.ReadPointBlocks(createBlockRead(12)))
-		require.EqualValues(t, 1, r.getCounter(counter))
+		for range 40 {
+			r.ReadPointBlocks(request)
+		}
+		require.Equal(t, isCached, r.getCounter("shard_blocking_reads") == 0)
 	}
+	require.Equal(t, r.readByPath(request), r.readAsynchronously(request))
 }
 
 // The kernel runs direct reads while folds write the same files.

@@ -48,6 +48,10 @@ func (p *PointReader) StartRead(request *wire.ReadBlocks, receiver PointReceiver
 		isValid = r.canAnswer() && r.planLoads()
 		r.shard.mutex.RUnlock()
 	}
+	if isValid && r.hasLeftPageCache() {
+		r.retireFiles()
+		isValid = false
+	}
 	if isValid {
 		p.store.countRead(r.shard)
 		r.startLoads(p.queue)

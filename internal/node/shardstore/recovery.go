@@ -51,6 +51,7 @@ func (s *Store) discardReplayedState() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	clear(s.groups)
+	s.shardIndex.Clear()
 	clear(s.unverified)
 }
 

@@ -132,6 +132,8 @@ type Store struct {
 	// mutex guards the following fields. No other lock is acquired under it.
 	mutex  sync.Mutex
 	groups map[placement.GroupIndex]map[Key]*shard
+	// shardIndex has the same shards by Key. Only a change needs mutex, which the pollers would otherwise share.
+	shardIndex sync.Map
 	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
 	unverified map[*shard]span
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
