@@ -93,7 +93,7 @@ func listMutations() []mutation {
 			Path: "internal/node/hintstore/store.go", Function: "DropHints", Statement: "getObsoleteVersion = func(shardstore.Key) uint64 { return 1 << 60 }",
 		}, "TestPromiseHintsSurviveLossOfCurrentReplicas", "damaged databases"},
 		{"checkpoint of an idle owner", harness.Patch{
-			Path: "internal/client/volume/checkpointer.go", Function: "startTimer", Statement: "return nil",
+			Path: "internal/client/volume/checkpointer.go", Function: "drawDelay", Statement: "return 1000 * time.Hour",
 		}, "TestNextOpenFreesChunksOfKilledOwner", "bytes of chunks"},
 		{"trim of chunks", harness.Patch{
 			Path: "internal/node/logstore/chunks.go", Function: "trimChunksLocked", Statement: "lastLSN = 0",
