@@ -66,8 +66,6 @@ type epoll struct {
 	idleWaiter *idleWaiter
 	// watcher is nil unless pollerOptions.eventLoop is set.
 	watcher *eventloop.Watcher
-	// urgency is nil unless pollerOptions.isUrgent is set.
-	urgency *blocking.Urgency
 
 	lastYieldTime time.Time
 	// shortWaitCount counts the consecutive waits below maxBusyWait, until the poller is busy.
@@ -164,9 +162,7 @@ func (e *epoll) blockThread() (eventCount int, err error) {
 
 func (e *epoll) restartTimeSlice() {
 	if time.Since(e.lastYieldTime) > yieldInterval {
-		if blocking.Yield(); e.urgency != nil {
-			e.urgency.MarkThread()
-		}
+		blocking.Yield()
 		e.lastYieldTime = time.Now()
 	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
 	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
@@ -28,8 +27,6 @@ type pollerOptions struct {
 	blocksThread bool
 	// parksWhenIdle limits blocksThread to the times at which events are frequent; see idleWaiter.
 	parksWhenIdle bool
-	// isUrgent gives a poller that blocks its thread a blocking.Urgency.
-	isUrgent bool
 	// batchDelay is the time for which the poller lets input accumulate after a batch.
 	batchDelay time.Duration
 	// recoversPanics makes a panic close the stream that was being served, and not end the process.
@@ -60,9 +57,6 @@ func startPoller(options pollerOptions) (*poller, error) {
 	instance, err := openEpoll(options.blocksThread, options.parksWhenIdle)
 	if err != nil {
 		return nil, err
-	}
-	if options.isUrgent {
-		instance.urgency = new(blocking.Urgency)
 	}
 	if options.eventLoop != nil {
 		if instance.watcher, err = options.eventLoop.WatchDescriptor(instance.descriptor); err != nil {

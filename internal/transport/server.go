@@ -9,9 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"os"
 	"runtime"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,7 +65,7 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 	// A second poller would find a flush running, and so would wake for every request.
 	commits := s.classes[ClassCommit]
 	commits.maxHelperCount, commits.maxPollerCount = min(runtime.GOMAXPROCS(0), maxPollersPerClass)-1, 1
-	commits.readsTwice, commits.isUrgent = true, strings.Contains(os.Getenv("PICKET_EXPERIMENT"), "s")
+	commits.readsTwice = true
 	// The remaining processors are for commits, checkpoints and folds.
 	reads := s.classes[ClassRead]
 	reads.reportLoad, reads.maxPollerCount = reads.balanceLoad, max(runtime.GOMAXPROCS(0)*5/8, 1)

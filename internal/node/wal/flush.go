@@ -182,9 +182,6 @@ func (l *Log) beginFlushLocked() *batch {
 
 func (b *batch) writeExtents() error {
 	for _, part := range b.extents {
-		if hasExperiment("a") && writeAsynchronously(part) {
-			continue
-		}
 		if _, err := part.file.WriteAt(part.data, part.offset); err != nil {
 			return err
 		}

@@ -95,7 +95,7 @@ func (l *Log) loadManifest(hasSegmentFiles bool) error {
 	}
 	l.segmentSize, l.firstSegment, l.start, l.end, l.runs = m.segmentSize, m.firstSegment, m.start, m.start, m.runs
 	l.pool.fileSize, l.position = m.segmentSize, m.position
-	if !l.options.IsBulk && !hasExperiment("z") {
+	if !l.options.IsBulk {
 		l.pool.zeros = disk.AllocateAligned(int(min(zeroWriteSize, m.segmentSize)))
 	}
 	for _, number := range m.fileNumbers {
