@@ -75,6 +75,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Seeds with restores and recoveries](restore-seeds.md)
 - [Nodes that return, and copies of busy shards](returning-nodes.md)
 - [The space of a large rewrite](rewrite-space.md)
+- [A commit's path through a node](node-commit-path.md)
 - [A node's read path](node-read-path.md)
 - [Run files](run-files.md)
 - [Scattered reads and hot pages](scattered-reads.md)
