@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"time"
 
@@ -81,8 +80,6 @@ func (l *nodeLoad) connectToNode(configPath string) error {
 		}
 		l.networks = append(l.networks, network)
 	}
-	// Each network stands for a process, and its poller keeps a processor while it waits.
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(l.networks))
 	return nil
 }
 
