@@ -48,6 +48,8 @@ const (
 	ReadOnly Source = "mode=ro"
 	Snapshot Source = "snapshot"
 	Clone    Source = "clone"
+	// Worker is a connection with share=host whose session at the start of the read is unknown.
+	Worker Source = "worker"
 )
 
 // The faults.
@@ -81,6 +83,8 @@ type Event struct {
 	Connection int   `json:"connection,omitempty"`
 	// IsSharedProcess means that the process also writes to other databases.
 	IsSharedProcess bool `json:"is_shared_process,omitempty"`
+	// UsesAgent marks an operation with share=host. The operations of several processes then overlap in one Session.
+	UsesAgent bool `json:"uses_agent,omitempty"`
 	// Start and End are offsets from the Unix epoch. They advance with the recorder's monotonic clock.
 	Start time.Duration `json:"start"`
 	End   time.Duration `json:"end"`

@@ -34,10 +34,13 @@ func (c *checker) checkResult(event *Event) {
 		if event.Code != CodeOK || event.Start < outage.Start+c.ClockTolerance || event.End+c.ClockTolerance > outage.End {
 			continue
 		}
+		// A worker's open needs no node if its agent has the lease.
+		needsOnlyLease := event.isSuccessfulRead() || event.UsesAgent && (event.Kind == Open || event.Kind == View)
 		switch {
 		case event.Kind == Commit:
 			c.addViolation(P6, "a commit succeeded without a majority", event, outage)
-		case event.Kind == Open, event.Kind == View, event.isSuccessfulRead() && event.Start > outage.Start+c.Lease+c.ClockTolerance:
+		case needsOnlyLease && event.Start <= outage.Start+c.Lease+c.ClockTolerance:
+		case event.Kind == Open, event.Kind == View, needsOnlyLease:
 			c.addViolation(P4, "an operation succeeded without a majority or a valid lease", event, outage)
 		}
 	}

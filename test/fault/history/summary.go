@@ -44,9 +44,9 @@ func (s *Summary) addEvent(event *Event) {
 		s.IOErrorCount++
 	case event.isSuccessfulView() && event.Source == ReadOnly:
 		s.ReadOnlyViewCount++
-	case event.isSuccessfulView():
+	case event.isSuccessfulView() && event.Source != Worker:
 		s.CopyViewCount++
-	case event.isSuccessfulRead():
+	case event.isSuccessfulRead(), event.isSuccessfulView():
 		s.ReadCount++
 	case event.Code == CodeOK && event.Kind == Open:
 		s.OpenCount++

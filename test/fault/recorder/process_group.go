@@ -18,6 +18,9 @@ type processGroup struct {
 
 func (o *Options) listProcessGroups() (groups []processGroup) {
 	shared := processGroup{uncontended: make([][]database, o.WritersPerDatabase)}
+	if len(o.Hosts) > 0 {
+		return []processGroup{{o.listDatabases(o.DatabasePrefix, o.DatabaseCount), shared.uncontended}}
+	}
 	if o.UsesStreams {
 		shared.contended = o.listDatabases(o.DatabasePrefix, o.DatabaseCount)
 		for index := range shared.uncontended {

@@ -42,6 +42,8 @@ type Options struct {
 	RowCount int64
 	// UsesStreams puts all databases in each process, and makes most of them small, so that logs move and share frames.
 	UsesStreams bool
+	// Hosts, if there are any, compete for all databases in place of single processes. Their number is WritersPerDatabase.
+	Hosts []Host
 	// Lease is the cluster's. TimeScale is the unit of the random durations of sessions and pauses.
 	Lease, TimeScale time.Duration
 	// ErrorOutput receives the writers' standard error.
@@ -55,6 +57,9 @@ type Recorder struct {
 
 	// readDatabases has the name of each database that a writer has read, and that therefore has its tables.
 	readDatabases sync.Map
+
+	// agentSessions has each database and session of a host that has its history.Open.
+	agentSessions sync.Map
 
 	// commitCount counts the acknowledged commits.
 	commitCount atomic.Int64
@@ -118,8 +123,11 @@ func (r *Recorder) Run(ctx context.Context) error {
 
 func (r *Recorder) runProcessGroup(ctx context.Context, group processGroup) error {
 	var processes, audits errgroup.Group
-	for _, uncontended := range group.uncontended {
+	for index, uncontended := range group.uncontended {
 		processes.Go(func() error {
+			if len(r.options.Hosts) > 0 {
+				return r.runHost(ctx, index, group.contended)
+			}
 			return r.repeatSessions(ctx, slices.Concat(uncontended, group.contended), func(s *session) { s.runWorkload(ctx) })
 		})
 	}
@@ -152,7 +160,7 @@ func (r *Recorder) auditDatabase(ctx context.Context, audited database) error {
 // repeatSessions calls runSession for each of databases until ctx ends, and replaces the process when it has ended.
 func (r *Recorder) repeatSessions(ctx context.Context, databases []database, runSession func(*session)) error {
 	for ctx.Err() == nil {
-		p, err := startProcess(r, databases)
+		p, err := startProcess(r, databases, "share=process")
 		if err != nil {
 			return err
 		}

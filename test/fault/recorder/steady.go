@@ -13,7 +13,7 @@ import (
 // The session then reads until it succeeds. The random writers may all be paused or closed at that time.
 func (r *Recorder) CommitAcrossOutage(ctx context.Context, startOutage func()) (waitForRead func() error, err error) {
 	own := database{fmt.Sprintf("%s-%x", r.options.DatabasePrefix, generateID()), smallRowCount}
-	p, err := startProcess(r, []database{own})
+	p, err := startProcess(r, []database{own}, "share=process")
 	if err != nil {
 		return nil, err
 	}

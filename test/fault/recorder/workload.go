@@ -20,7 +20,10 @@ const (
 	maxStride = 64
 )
 
-var journalModes = []string{"WAL", "WAL", "WAL", "DELETE", "TRUNCATE", "PERSIST", "MEMORY"}
+var (
+	rollbackJournalModes = []string{"DELETE", "TRUNCATE", "PERSIST", "MEMORY"}
+	journalModes         = append([]string{"WAL", "WAL", "WAL"}, rollbackJournalModes...)
+)
 
 // database is a name, and the size of the table that all of its writers assume.
 type database struct {

@@ -18,11 +18,12 @@ import (
 
 // process is a client process with one writer for each of its databases.
 type process struct {
-	id       int64
-	recorder *Recorder
-	handle   *os.Process
-	writers  []*writer
-	hasEnded atomic.Bool
+	id        int64
+	recorder  *Recorder
+	handle    *os.Process
+	databases []database
+	writers   []*writer
+	hasEnded  atomic.Bool
 
 	pauseMutex sync.Mutex
 	// pausedTime is the sum of all pauses, the last of which ends at resumeTime.
@@ -56,25 +57,27 @@ func (r *Recorder) getWatchdogTimeout() time.Duration {
 	return 2 * (r.options.Lease + history.OperationTimeout)
 }
 
-func startProcess(recorder *Recorder, databases []database) (*process, error) {
+// startProcess adds parameters to each URI, and environment to the variables of the process.
+func startProcess(recorder *Recorder, databases []database, parameters string, environment ...string) (*process, error) {
 	options := &recorder.options
 	var uris []string
 	requestsHandover := make([]bool, len(databases))
 	for index, database := range databases {
 		// Half of the writers wait for a live owner's lease, and the others get SQLITE_BUSY.
-		uri := database.name + chooseElement([]string{"", fmt.Sprintf("?lock_timeout=%v", options.Lease)})
+		uri := database.name + "?" + parameters + chooseElement([]string{"", fmt.Sprintf("&lock_timeout=%v", options.Lease)})
 		firstURI := uri
 		if requestsHandover[index] = rand.IntN(5) == 0; requestsHandover[index] {
-			firstURI = fmt.Sprintf("%s?takeover=1&lock_timeout=%dms", database.name, rand.N(2*options.Lease).Milliseconds())
+			firstURI = fmt.Sprintf("%s?%s&takeover=1&lock_timeout=%dms", database.name, parameters, rand.N(2*options.Lease).Milliseconds())
 		}
 		uris = append(uris, firstURI, uri)
 	}
 	command := recorder.newClientCommand(uris...)
+	command.Env = append(command.Env, environment...)
 	clients, err := sqlclient.StartClients(command, 2*len(databases))
 	if err != nil {
 		return nil, fmt.Errorf("start a process for databases %v: %w", databases, err)
 	}
-	p := &process{id: generateID(), recorder: recorder, handle: command.Process}
+	p := &process{id: generateID(), recorder: recorder, handle: command.Process, databases: databases}
 	for index, database := range databases {
 		p.writers = append(p.writers, &writer{p, database, [2]*sqlclient.Client(clients[2*index:]), requestsHandover[index]})
 	}
@@ -119,21 +122,25 @@ func (p *process) endProcess() {
 }
 
 // recordFault runs inject, and adds an event to the history of each database.
-func (p *process) recordFault(kind history.Kind, inject func()) {
-	start := p.recorder.GetTime()
+func (r *Recorder) recordFault(kind history.Kind, processID int64, databases []database, inject func()) {
+	start := r.GetTime()
 	inject()
-	for _, w := range p.writers {
-		p.recorder.AddEvent(&history.Event{Kind: kind, Database: w.database.name, Process: p.id, Start: start})
+	for _, database := range databases {
+		r.AddEvent(&history.Event{Kind: kind, Database: database.name, Process: processID, Start: start})
 	}
 }
 
-func (p *process) killProcess() { p.recordFault(history.Kill, p.endProcess) }
+func (p *process) killProcess() {
+	p.recorder.recordFault(history.Kill, p.id, p.databases, p.endProcess)
+}
 
-// pauseProcess stops the process for a time that may be shorter or longer than the lease. Calls must not overlap.
+// generatePauseDuration returns a time that may be shorter or longer than the lease.
+func (o *Options) generatePauseDuration() time.Duration { return o.Lease/2 + rand.N(2*o.TimeScale) }
+
+// pauseProcess stops the process for a random time. Calls must not overlap.
 func (p *process) pauseProcess() {
-	options := &p.recorder.options
-	duration := options.Lease/2 + rand.N(2*options.TimeScale)
-	p.recordFault(history.Pause, func() {
+	duration := p.recorder.options.generatePauseDuration()
+	p.recorder.recordFault(history.Pause, p.id, p.databases, func() {
 		_ = p.handle.Signal(syscall.SIGSTOP) // The next operation reports a process that has ended.
 		p.pauseMutex.Lock()
 		p.pausedTime, p.resumeTime = p.pausedTime+duration, time.Now().Add(duration)
