@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,8 +45,9 @@ type connectionSet struct {
 	connections [connectionCount]*sql.Conn
 }
 
-func openConnectionSet(driverName, name string) (*connectionSet, error) {
-	pool, err := sql.Open(driverName, name+"?_busy_timeout=0")
+func openConnectionSet(driverName, database string) (*connectionSet, error) {
+	name, parameters, _ := strings.Cut(database, "?")
+	pool, err := sql.Open(driverName, name+"?_busy_timeout=0&"+parameters)
 	if err == nil {
 		pool.SetMaxIdleConns(0)
 	}
@@ -93,31 +95,50 @@ func serveSubject(name string) {
 	panic(err)
 }
 
-// comparison runs the same statements on a local file in this process and on Picket in a child process.
+// comparison runs the same statements on a local file in this process and on Picket in child processes.
 type comparison struct {
 	t         *testing.T
 	cluster   *harness.Cluster
 	name      string
 	generator generator
 	reference *connectionSet
-	subject   *sqlclient.Client
 	history   []string
+	// subjects has the process of each connection. Without hosts, all are the same.
+	subjects [connectionCount]*sqlclient.Client
+	// hosts is empty, or has the host of the subjects and its competitor.
+	hosts []*harness.Host
 
 	referencePath string
 }
 
-func (c *comparison) startSubject() {
+// startSubjects changes the host, so that the new processes compete with the agent of the previous ones.
+func (c *comparison) startSubjects() {
+	slices.Reverse(c.hosts)
+	for index := range c.subjects {
+		if index == 0 || len(c.hosts) > 0 {
+			c.subjects[index] = c.startSubject()
+		} else {
+			c.subjects[index] = c.subjects[0]
+		}
+	}
+}
+
+func (c *comparison) startSubject() *sqlclient.Client {
 	executable, err := os.Executable()
 	require.NoError(c.t, err)
 	command := c.cluster.NewCommand(executable)
 	command.Env, command.Stderr = append(command.Env, subjectVariable+"="+c.name), os.Stderr
-	c.subject, err = sqlclient.Start(command)
+	if len(c.hosts) > 0 {
+		command.Env = slices.Concat(command.Env, c.hosts[0].Environment, []string{subjectVariable + "=" + c.name + "?share=host"})
+	}
+	subject, err := sqlclient.Start(command)
 	require.NoError(c.t, err)
-	c.t.Cleanup(c.subject.Kill)
+	c.t.Cleanup(subject.Kill)
+	return subject
 }
 
 func (c *comparison) executeSubject(request string) string {
-	output, err := c.subject.Execute(request)
+	output, err := c.subjects[request[0]-'0'].Execute(request)
 	require.NoError(c.t, err)
 	return output
 }
@@ -227,11 +248,20 @@ func (c *comparison) killSubject() {
 		c.compareStatement(0, insertItems("indexed", c.generator.generateSize(10), c.generator.generateSize(12)))
 		c.compareStatement(0, "DELETE FROM plain WHERE id % 2")
 	}
-	timer := time.AfterFunc(time.Duration(c.generator.generateSize(14))*time.Microsecond, c.subject.Kill)
-	result, err := c.subject.Execute(commit)
+	killsAgent := len(c.hosts) > 0 && c.generator.IntN(2) == 0
+	killProcesses := sync.OnceFunc(func() {
+		if killsAgent {
+			c.hosts[0].SignalAgent(syscall.SIGKILL)
+		}
+		for _, subject := range c.subjects {
+			subject.Kill()
+		}
+	})
+	timer := time.AfterFunc(time.Duration(c.generator.generateSize(14))*time.Microsecond, killProcesses)
+	result, err := c.subjects[0].Execute(commit)
 	timer.Stop()
-	c.subject.Kill()
-	c.startSubject()
+	killProcesses()
+	c.startSubjects()
 
 	isAcknowledged := err == nil && result == ""
 	if isAcknowledged || c.executeSubject("0 "+readVersions) != previousVersions {
@@ -249,15 +279,15 @@ func (c *comparison) compareContents() {
 	}
 }
 
-func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64) {
+func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64, hosts ...*harness.Host) {
 	referencePath := filepath.Join(t.TempDir(), "reference.db")
 	reference, err := openConnectionSet("sqlite3", referencePath)
 	require.NoError(t, err)
 	c := &comparison{
 		t: t, cluster: cluster, name: fmt.Sprint("seed-", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))},
-		reference: reference, referencePath: referencePath,
+		reference: reference, referencePath: referencePath, hosts: hosts,
 	}
-	c.startSubject()
+	c.startSubjects()
 	for _, statement := range generatedSchema {
 		c.compareStatement(0, statement)
 	}
@@ -274,6 +304,18 @@ func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64) {
 // kills on several connections, and expects the results of a local file.
 func TestDifferential(t *testing.T) {
 	t.Parallel()
+	runSeeds(t, func(t *testing.T, cluster *harness.Cluster, seed uint64) { runComparison(t, cluster, seed) })
+}
+
+// TestWorkersMatchLocalFile gives each connection its own process with share=host. The database moves between two hosts at each kill.
+func TestWorkersMatchLocalFile(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, func(t *testing.T, cluster *harness.Cluster, seed uint64) {
+		runComparison(t, cluster, seed, cluster.NewHost(), cluster.NewHost())
+	})
+}
+
+func runSeeds(t *testing.T, runSeed func(*testing.T, *harness.Cluster, uint64)) {
 	deadline := time.Now().Add(*differentialDuration)
 	for seed := *firstSeed; !t.Failed() && (seed == *firstSeed || time.Now().Before(deadline)); {
 		// A new cluster for each batch bounds the disk usage of a long run.
@@ -282,7 +324,7 @@ func TestDifferential(t *testing.T) {
 			var group sync.WaitGroup
 			for range seedsPerCluster {
 				currentSeed := seed
-				group.Go(func() { t.Run(fmt.Sprint(currentSeed), func(t *testing.T) { runComparison(t, cluster, currentSeed) }) })
+				group.Go(func() { t.Run(fmt.Sprint(currentSeed), func(t *testing.T) { runSeed(t, cluster, currentSeed) }) })
 				seed++
 			}
 			group.Wait()
