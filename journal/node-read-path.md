@@ -47,6 +47,8 @@ The roofline also ended at 65,000-88,000 reads/s, so that is probably this disk'
 the block layer with its notification of the virtual disk, and the poller's own two sleeps. Lookup, cache, deltas and checksums take 6-10%.
 The limit of 23 µs holds only for a thread that never sleeps. Five nodes that share one client get three requests per packet, and then the roofline itself is 34 µs.
 
+With commits, on the loaded machine, 33 databases of 20 MB and caches of 5% gave 0.92 reads of files per miss after 80 s. I have no such count for full-size databases in a steady state.
+
 ## What failed
 
 - **Waiting for the whole batch**, for at most 0.3 ms, in the call that submits it (`3855b42d`, since removed). On a loaded machine it cut the socket reads by a third, and the CPU time by 0-17% in three runs.
