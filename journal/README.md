@@ -96,6 +96,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Pins, snapshots and clones](versions.md)
 - [A third member that restarts](watermark.md)
 - [The write buffer, and the Large shapes end to end](write-buffer.md)
+- [The cost of compaction](compaction-cost.md)
 - [Zones](zones.md)
 
 ## Bugs
