@@ -4,6 +4,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 
 ## Decisions and measurements
 
+- [Waiting for an absent node](absent-nodes.md)
 - [Access control](access-control.md)
 - [The agent's transport](agent-transport.md)
 - [Assumptions about SQLite, the kernel and etcd](assumptions.md)
@@ -69,6 +70,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Read-ahead along trees and joins](read-ahead.md)
 - [Readers without a lease](readers.md)
 - [Reopening a connection](reopen.md)
+- [Rebuilds on all nodes, at a rate from feedback](rebuilds.md)
 - [One recovery in place of accepted losses](recovery.md)
 - [A data directory that later releases must open](release-fixture.md)
 - [The rates of repair and scrubbing](repair-rates.md)
