@@ -95,7 +95,7 @@ func TestOpenExplainsWhyNoAgentStarts(t *testing.T) {
 			host.StartClient(harness.Extension, "orders?share=host").MustExecute("SELECT 1")
 		}
 		require.NoError(t, os.Chmod(host.AgentDirectory, 0o770))
-		expectRefusal(host, harness.Extension, "host", "is unsafe")
+		expectRefusal(host, harness.Extension, "host", fmt.Sprintf("cause: the agent's directory %q is unsafe", host.AgentDirectory))
 	}
 }
 

@@ -90,6 +90,10 @@ static bool start_agent(char *error) {
         TEMP_FAILURE_RETRY(waitpid(process_id, NULL, 0));
         size = read(output[0], error, TEXT_CAPACITY);
         error[size > 0 ? size - 1 : 0] = '\0';
+        static const char prefix[] = "picket: "; // The caller adds its own.
+        if (size > 0 && strncmp(error, prefix, strlen(prefix)) == 0) {
+            memmove(error, error + strlen(prefix), size - strlen(prefix));
+        }
     }
     close(output[0]);
     close(output[1]);
