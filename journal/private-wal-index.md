@@ -74,3 +74,9 @@ That build had other changes too, and the cause is not known.
   SQLite keeps the regions' addresses, so they can be neither freed nor reused. Their pages are now released: 47 to 54 MiB. Address space and page tables still grow.
 - **That the misses of the page cache can be compared.** SQLite 3.55 reads the overflow pages of a local file past its cache. The test compares the pager's data version instead. Seed 54 then differed by one frame, also with 0.2.1: the guard of `sqlite3_serialize` empties the page cache, which moves a spill. The test now empties both caches there.
 - **That the C code would shrink.** With the lock queue it has grown from 4,390 to 4,740 lines. Claiming a snapshot and writing the header must be C, or else each read after another connection's commit would cost a hand-off.
+
+## A checkpoint within a read
+
+The glue assumed that a connection holds no read slot during its checkpoint. But SQLite opens a closed WAL for a checkpoint with `PRAGMA table_list`, after it has checked for a transaction.
+After `BEGIN`, that read lasts. The checkpoint then released its snapshot, and the transaction saw parts of later commits. Seed 105 of the differential test showed this as a wrong frame count.
+Keeping the snapshot while a read slot is held did not suffice, because the checkpoint's unlock of the same slot cleared its bit. Shared and exclusive locks now have separate bits.

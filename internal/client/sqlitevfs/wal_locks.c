@@ -7,8 +7,20 @@
 #include "glue.h"
 #include "serialize.h"
 
+// Shared locks have their own bits in held_slots, because a checkpoint can lock and unlock the slot
+// that its connection holds for a read.
+enum { FIRST_SHARED_BIT = RESTART_SLOTS + 1 };
+
 static bool holds_slot(const picket_file *file, int slot) {
     return file->wal->held_slots >> slot & 1;
+}
+
+static bool holds_read_slot(const picket_file *file) {
+    return file->wal->held_slots >> FIRST_SHARED_BIT != 0;
+}
+
+static bool has_stale_snapshot(const picket_file *file) {
+    return file->state->snapshot.commit_number != LOAD(file->shared->commit_number);
 }
 
 // Makes the head the connection's snapshot, and reports whether that has changed the index header.
@@ -111,9 +123,7 @@ static int lock_writer(picket_file *file) {
         code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
     // SQLite would detect this by a change of the index header.
-    if (code == ABI_OK &&
-        (file->state->snapshot.commit_number != LOAD(file->shared->commit_number) ||
-         picket_has_divergent_index(file))) {
+    if (code == ABI_OK && (has_stale_snapshot(file) || picket_has_divergent_index(file))) {
         (void)unlock_writer(file);
         (void)picket_refuse_lock(file, ABI_LOCK_RESERVED);
         code = ABI_BUSY_SNAPSHOT;
@@ -123,7 +133,15 @@ static int lock_writer(picket_file *file) {
 
 // A checkpoint reads the index header after the checkpoint slot, and unless it is passive the write
 // slot. It then locks the read slots that are in its way.
+//
+// A checkpoint opens a closed WAL with a read, which lasts if it follows BEGIN. The checkpoint then
+// may neither change nor release the connection's snapshot, which blocks a restart as any other.
 static int lock_for_checkpoint(picket_file *file, int slot) {
+    if (holds_read_slot(file) &&
+        ((slot == CHECKPOINT_SLOT && has_stale_snapshot(file)) ||
+         (slot == RESTART_SLOTS && file->state->claims.read_mark != MAIN_FILE_MARK))) {
+        return ABI_BUSY;
+    }
     abi_int64 read_mark;
     int code = picket_restore_session(file);
     if (code == ABI_OK) {
@@ -132,12 +150,19 @@ static int lock_for_checkpoint(picket_file *file, int slot) {
     if (code == ABI_OK && slot == WRITE_SLOT) {
         code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
-    if (code == ABI_OK && slot < MAIN_FILE_SLOT) {
-        uint32_t backfill_count;
-        claim_head(file, &backfill_count);
-        picket_prepare_index_checkpoint(&file->wal->index, backfill_count, read_mark);
+    if (code != ABI_OK || slot >= MAIN_FILE_SLOT) {
+        return code;
     }
-    return code;
+    uint32_t backfill_count = LOAD(file->shared->backfill_count);
+    backfill_count = MIN(backfill_count, file->state->snapshot.frame_count);
+    if (!holds_read_slot(file)) {
+        claim_head(file, &backfill_count);
+    } else if (slot == WRITE_SLOT && has_stale_snapshot(file)) {
+        picket_release_lock(file, &file->locks->wal_writer);
+        return ABI_BUSY;
+    }
+    picket_prepare_index_checkpoint(&file->wal->index, backfill_count, read_mark);
+    return ABI_OK;
 }
 
 static int lock_exclusive(picket_file *file, int slot) {
@@ -160,7 +185,9 @@ static int unlock_exclusive(picket_file *file, int slot) {
     case WRITE_SLOT:
         return unlock_writer(file);
     case CHECKPOINT_SLOT:
-        release_snapshot(file);
+        if (!holds_read_slot(file)) {
+            release_snapshot(file);
+        }
         picket_hide_indexed_frames(index);
         break;
     case MAIN_FILE_SLOT:
@@ -186,16 +213,17 @@ int picket_lock_index(abi_file *base, int first_slot, int slot_count, int flags)
     picket_drop_page_copy(file);
     picket_wal *wal = file->wal;
     int slot = slot_count > 1 ? RESTART_SLOTS : first_slot;
+    int mask = 1 << (flags & ABI_SHM_EXCLUSIVE ? slot : FIRST_SHARED_BIT + slot);
     if (!(flags & ABI_SHM_UNLOCK)) {
         file->is_restarting = false;
         int code = flags & ABI_SHM_EXCLUSIVE ? lock_exclusive(file, slot) : lock_shared(file, slot);
-        wal->held_slots |= (code == ABI_OK) << slot;
+        wal->held_slots |= code == ABI_OK ? mask : 0;
         return code;
     }
-    if (!holds_slot(file, slot)) {
+    if (!(wal->held_slots & mask)) {
         return ABI_OK;
     }
-    wal->held_slots &= ~(1 << slot);
+    wal->held_slots &= ~mask;
     if (flags & ABI_SHM_EXCLUSIVE) {
         return unlock_exclusive(file, slot);
     }
