@@ -3,7 +3,7 @@
 ## Problem
 
 In the `large` shape a commit cost the client 306 µs, and a miss about 55 µs of that. The misses also caused over a third of the nodes' CPU time.
-Unless a table says otherwise, the figures are from four cores of a loaded machine, so only counts are compared there.
+The figures below are from four cores of a loaded machine, so the counts are reliable, and the times only indicate.
 
 ## What a commit reads
 
@@ -77,6 +77,10 @@ of 130 to 205, in µs for each query, SQLite's own work included:
 | **No worker, and a write for each node** | 0.37 | 59, 63, 62 | 26, 27, 27 |
 
 Wrong guess: the worker is the main cost. On cores that are never idle, most of the gain comes from shared packets, which a large cluster hardly has. The packets are counted as the nodes' socket reads.
+
+Open question: a miss creates no task of the event loop, so one thread makes all their sends and wake-ups, which may limit a process's rate of misses.
+A variant whose `FinishFetch` starts a job for the wake-up took 52 and 60 µs against 60 and 63 on the same four loaded cores, with more context switches. That decides nothing, so it is not kept.
+None of these changes has been timed by itself on an idle machine.
 
 ## The default size
 
