@@ -137,8 +137,7 @@ void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
 }
 
 void picket_watch_loader(sqlite3 *connection, const abi_function *slots) {
-    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    if (is_node_host || picket_detect_shell(connection, &sqlite)) {
+    if (is_node_host || picket_detect_shell(connection, slots)) {
         picket_notify_connection = watch_attachment;
     }
     set_rollback_hook(connection, slots);

@@ -1,6 +1,7 @@
 #define _GNU_SOURCE
 #include "shell.h"
 
+#include <limits.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -8,6 +9,7 @@
 #include <sys/queue.h>
 
 #include "caller.h"
+#include "connection.h"
 #include "connector.h"
 #include "failure.h"
 #include "register.h"
@@ -27,13 +29,31 @@ static int find_shell_function(void *is_found, int column_count, char **values, 
 
 // The shell defines this function on each of its connections, for .schema. Preparing a call of it
 // would write an error to the log of every other host.
-bool picket_detect_shell(sqlite3 *loader, const abi_routines *sqlite) {
+static bool has_shell_function(sqlite3 *loader, const abi_routines *sqlite) {
     bool is_found = false;
     int code = sqlite->exec(loader, "PRAGMA function_list", find_shell_function, &is_found, NULL);
-    // .progress and .limit can fail that query. They stop a call only after its name is resolved.
+    // .progress can fail that query. It stops a call only after its name is resolved.
     if (code != ABI_OK) {
         code = sqlite->exec(loader, "SELECT shell_add_schema(0,0,0)", NULL, NULL, NULL);
-        is_found |= code == ABI_OK || code == ABI_INTERRUPT || code == ABI_NOMEM;
+        is_found |= code == ABI_OK || code == ABI_INTERRUPT;
+    }
+    return is_found;
+}
+
+// From SQLITE_LIMIT_LENGTH to SQLITE_LIMIT_FUNCTION_ARG.
+enum { STATEMENT_LIMIT_COUNT = 7 };
+
+// A low .limit would fail both queries of has_shell_function, so they run without limits.
+bool picket_detect_shell(sqlite3 *loader, const abi_function *slots) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    int (*set_limit)(sqlite3 *, int, int) = (int (*)(sqlite3 *, int, int))slots[SLOT_limit];
+    int previous_limits[STATEMENT_LIMIT_COUNT];
+    for (int category = 0; category < STATEMENT_LIMIT_COUNT; category++) {
+        previous_limits[category] = set_limit(loader, category, INT_MAX);
+    }
+    bool is_found = has_shell_function(loader, &sqlite);
+    for (int category = 0; category < STATEMENT_LIMIT_COUNT; category++) {
+        set_limit(loader, category, previous_limits[category]);
     }
     if (is_found && !is_shell) {
         is_shell = true;

@@ -10,7 +10,7 @@
 
 // Reports whether the shell has opened loader, the connection that is loading the extension. If so,
 // it begins to retain the last line that the shell prints to stderr, for picket_take_failed_open.
-bool picket_detect_shell(sqlite3 *loader, const abi_routines *sqlite);
+bool picket_detect_shell(sqlite3 *loader, const abi_function *slots);
 
 // Reports whether picket_detect_shell has returned true.
 bool picket_is_shell(void);

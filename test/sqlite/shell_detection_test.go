@@ -33,13 +33,22 @@ func TestLimitedShellStoresNothingAfterAFailedOpen(t *testing.T) {
 	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
 	shellPath := filepath.Join(t.TempDir(), "console")
 	require.NoError(t, os.Symlink(harness.RequireTool(t, "sqlite3"), shellPath))
-	for _, limitCommand := range []string{".progress 1 --limit 100 --quiet", ".limit vdbe_op 100", ".limit column 2"} {
+	for _, limitCommand := range []string{".progress 1 --limit 100 --quiet", ".limit vdbe_op 100", ".limit column 2", ".limit sql_length 15", ".limit length 10"} {
 		shell := cluster.NewCommand(shellPath)
 		shell.Stdin = strings.NewReader(limitCommand + "\n.load " + extensionPath + "\n.open file:missing?mode=rw&vfs=picket\nPRAGMA user_version=1;\nSELECT 'stored';\n")
 		output, err := shell.Output()
 		require.Error(t, err, limitCommand)
 		require.NotContains(t, string(output), "stored", limitCommand)
 	}
+}
+
+func TestLoadKeepsTheLimitsOfItsConnection(t *testing.T) {
+	t.Parallel()
+	shellPath := harness.RequireTool(t, "sqlite3")
+	listLimits := func(command string) string {
+		return runCommand(t, harness.NewCommand(t, shellPath, ":memory:", ".limit length 1000", ".limit function_arg 2", command, ".limit"))
+	}
+	require.Equal(t, listLimits(".echo off"), listLimits(".load "+harness.BuildExtension(t)))
 }
 
 func TestProgramWithTheShellsNameContinuesAfterAFailedOpen(t *testing.T) {

@@ -121,6 +121,7 @@ enum {
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
     SLOT_db_config = 163,
+    SLOT_limit = 151,
     SLOT_next_stmt = 152,
     SLOT_sql = 153,
     SLOT_compileoption_used = 161,
