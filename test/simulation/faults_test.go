@@ -350,8 +350,12 @@ func (in *injector) reserveRemoval(host *nodeHost) bool {
 	if slices.Contains(in.removedNodes, host) {
 		return true
 	}
-	if in.nodeCount-len(in.removedNodes) <= placement.ReplicaCount || in.isLastOfZone(host) {
+	if in.nodeCount-len(in.removedNodes) <= placement.ReplicaCount {
 		return false
+	}
+	if in.isLastOfZone(host) {
+		faultContext := in.faultContext
+		in.processes.Go(func() { in.runZoneOperator(faultContext, host) })
 	}
 	in.removedNodes = append(in.removedNodes, host)
 	return true

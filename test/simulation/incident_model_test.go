@@ -31,7 +31,9 @@ type lossModel struct {
 	replacementTimes map[placement.NodeID][]time.Time
 	// givenUpTimes holds the time at which a recovery has given up each node's current disk.
 	givenUpTimes map[placement.NodeID]time.Time
-	losses       []*permittedLoss
+	// tombstoneTimes holds the times at which a node has listed the tombstone of each database. Such a list precedes each purge.
+	tombstoneTimes map[string][]time.Time
+	losses         []*permittedLoss
 }
 
 // commitAttempt is a commit or a delete.
@@ -67,7 +69,7 @@ type permittedLoss struct {
 func newLossModel(c *cluster) *lossModel {
 	return &lossModel{
 		cluster: c, attempts: map[string][]*commitAttempt{}, copies: map[recordKey][]recordCopy{}, replacementTimes: map[placement.NodeID][]time.Time{},
-		givenUpTimes: map[placement.NodeID]time.Time{},
+		givenUpTimes: map[placement.NodeID]time.Time{}, tombstoneTimes: map[string][]time.Time{},
 	}
 }
 
@@ -77,6 +79,11 @@ func isDamageError(err error) bool {
 
 // observeMessage is a simnet.Filter.
 func (m *lossModel) observeMessage(message *simnet.Message) simnet.Action {
+	if message.Reply != nil {
+		if list, isList := message.Reply.Body.(*wire.LockList); isList {
+			m.addTombstones(list)
+		}
+	}
 	frame, isAppend := message.Request.(*wire.Append)
 	if !isAppend || message.Reply == nil || message.Reply.Status != wire.StatusOK {
 		return simnet.Deliver
@@ -90,6 +97,16 @@ func (m *lossModel) observeMessage(message *simnet.Message) simnet.Action {
 		}
 	}
 	return simnet.Deliver
+}
+
+func (m *lossModel) addTombstones(list *wire.LockList) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, state := range list.Locks {
+		if state.IsTombstone() {
+			m.tombstoneTimes[state.Name] = append(m.tombstoneTimes[state.Name], time.Now())
+		}
+	}
 }
 
 func (m *lossModel) addAttempt(s *session, state history.State) {
@@ -205,15 +222,18 @@ func (m *lossModel) coversAttemptLocked(loss permittedLoss, attempt *commitAttem
 		return loss.database == attempt.session.model.name
 	}
 	// A purge leaves no trace of the database, or of its delete.
-	isDeleted := slices.ContainsFunc(m.attempts[attempt.session.model.name], func(other *commitAttempt) bool {
-		return other.state == history.Absent && !other.start.Before(attempt.start) && other.start.Before(loss.end)
+	name := attempt.session.model.name
+	mayBePurged := slices.ContainsFunc(m.attempts[name], func(other *commitAttempt) bool {
+		return other.state == history.Absent && !other.start.Before(attempt.start) && containsTimeBetween(m.tombstoneTimes[name], other.start, loss.end)
 	})
-	return isDeleted || !slices.ContainsFunc(attempt.copies, func(stored recordCopy) bool {
-		isReplacedBetween := func(first, last time.Time) bool {
-			return slices.ContainsFunc(m.replacementTimes[stored.node], func(instant time.Time) bool { return !instant.Before(first) && !instant.After(last) })
-		}
-		isAbsent := slices.Contains(loss.absentNodes, stored.node) && !isReplacedBetween(loss.start, stored.time)
+	return mayBePurged || !slices.ContainsFunc(attempt.copies, func(stored recordCopy) bool {
+		replacementTimes := m.replacementTimes[stored.node]
+		isAbsent := slices.Contains(loss.absentNodes, stored.node) && !containsTimeBetween(replacementTimes, loss.start, stored.time)
 		member, _ := loss.endMap.Groups[stored.group].FindMember(stored.node)
-		return !isAbsent && !isReplacedBetween(stored.time, loss.end) && member.Joined == stored.joined
+		return !isAbsent && !containsTimeBetween(replacementTimes, stored.time, loss.end) && member.Joined == stored.joined
 	})
+}
+
+func containsTimeBetween(times []time.Time, first, last time.Time) bool {
+	return slices.ContainsFunc(times, func(instant time.Time) bool { return !instant.Before(first) && !instant.After(last) })
 }

@@ -28,8 +28,11 @@ func TestUndoneLossAdmitsNoDiskFromBeforeAnotherLoss(t *testing.T) {
 
 		for _, disk := range []*memdisk.FileSystem{firstDisk, secondDisk, undoneDisk} {
 			holder.replaceDisk(disk)
-			s.countRefusedStarts(holder)
-			s.requireEqual("A is up", s.monitors.getMap().GetNode(holder.id).IsUp, false)
+			if disk == undoneDisk {
+				s.requireConflict(holder)
+			} else {
+				s.requireRefusedStarts(holder)
+			}
 			s.requireSuccess("value on A", s.checkValueOnA())
 		}
 		s.wipeDisks([]*nodeHost{holder, absent})

@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -19,6 +21,7 @@ func (s *scenario) requireConflict(host *nodeHost) {
 	host.startProcess()
 	time.Sleep(20 * time.Second)
 	s.requireEqual(host.name+" conflicts with the monitors", s.isConflicting(host), true)
+	s.requireEqual(host.name+" is up", s.monitors.getMap().GetNode(host.id).IsUp, false)
 }
 
 // runRestoreMap is `picket monitor restore-map --force` with a configuration that lists the members in seeds.
@@ -41,4 +44,33 @@ func (s *scenario) requireRestoredMap() {
 	}))
 	s.observer.forgetHistory()
 	time.Sleep(20 * time.Second)
+}
+
+// Before its first heartbeat, a restored leader looks like a deposed one, whose nodes must not be emptied.
+func TestStatusNamesOnlyConflictsThatTheLeaderHasConfirmed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		requireObsoleteLeader := func(conflictCount int) {
+			time.Sleep(10 * time.Second)
+			client := &config.Client{Nodes: []string{s.getMember('B').name}}
+			for _, endpoint := range s.monitors.endpoints {
+				client.Monitors = append(client.Monitors, endpoint.Address)
+			}
+			current, err := status.Collect(s.ctx, s.auditor, client)
+			s.requireSuccess("collect the status", err)
+			leader := current.Monitors[slices.IndexFunc(current.Monitors, func(row status.Monitor) bool { return row.IsLeader })]
+			s.requireEqual("the map is obsolete", leader.IsMapObsolete, true)
+			s.requireEqual("conflicting nodes", len(leader.ConflictingNodes), conflictCount)
+		}
+		s.createStripes()
+		restoreMonitors := s.monitors.store.TakeSnapshot()
+		for range 3 {
+			s.restartMembers("A")
+		}
+		startMonitors, unblock := s.cutPower(nil), s.blockMessages(selectTypes("", &wire.Heartbeat{}))
+		restoreMonitors()
+		startMonitors()
+		requireObsoleteLeader(0)
+		unblock()
+		requireObsoleteLeader(s.NodeCount)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -240,6 +241,27 @@ func TestPausedNodeAnswersNoClientAfterARestore(t *testing.T) {
 	})
 }
 
+// movedNodesNetwork gives all other nodes an unused address in the maps of source, as if they had since been restored on other machines.
+type movedNodesNetwork struct {
+	transport.Network
+	source *nodeHost
+}
+
+func (n movedNodesNetwork) Send(endpoint transport.Endpoint, class transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	n.Network.Send(endpoint, class, request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		if err == nil && endpoint.Address == n.source.name {
+			if body, isMap := reply.Body.(*wire.MapUpdate); isMap {
+				for index, row := range body.Update.Nodes {
+					if row.ID != n.source.id {
+						body.Update.Nodes[index].Address = n.source.cluster.nodes[n.source.cluster.NodeCount].name
+					}
+				}
+			}
+		}
+		completion.Complete(reply, err)
+	}))
+}
+
 // A has the highest map version, from the lost history. Other members restart in that history, and after the monitors have stopped.
 func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
 	for _, restarts := range []struct{ lost, late string }{{"B", ""}, {"BCDE", ""}, {"B", "BCDE"}, {"BCDE", "BCDE"}} {
@@ -254,6 +276,9 @@ func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
 				for _, seeds := range []string{"A", "B"} {
 					s.requireError("restore-map", s.checkRestoreMap(seeds), placement.ErrHistoryConflict)
 				}
+				moved := movedNodesNetwork{s.auditor, s.getMember('A')}
+				_, err := status.RestoreMap(s.ctx, moved, []transport.Endpoint{s.getMember('B').getEndpoint()}, true, func(wire.Message) error { return nil })
+				s.requireError("restore-map after the other nodes have moved", err, placement.ErrHistoryConflict)
 				s.getMember('A').killProcess()
 				s.requireSuccess("check the map without A", s.checkRestoreMap("B"))
 			})

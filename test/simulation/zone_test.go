@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -32,6 +34,24 @@ func (in *injector) isLastOfZone(host *nodeHost) bool {
 	return !slices.ContainsFunc(in.nodes[:in.nodeCount], func(other *nodeHost) bool {
 		return other != host && other.zone == host.zone && !slices.Contains(in.removedNodes, other)
 	})
+}
+
+// runZoneOperator follows the manual after the removal of last, which has emptied its zone. Until faultContext ends, it drains the
+// destroyed node. A cluster with two zones stays degraded, so it then starts the node, on an empty disk if it was destroyed, and cancels the drain.
+func (c *cluster) runZoneOperator(faultContext context.Context, last *nodeHost) {
+	c.addCount("emptied zones", 1)
+	for clock.Sleep(faultContext, 2*time.Second) == nil {
+		if last.isDestroyed() {
+			c.sendDrain(last.id, false)
+		}
+	}
+	for clock.Sleep(c.ctx, 2*time.Second) == nil {
+		last.setRetired(false)
+		last.startProcess()
+		if row := c.monitors.getMap().GetNode(last.id); row != nil && row.State.IsRemoved() {
+			c.sendDrain(last.id, true)
+		}
+	}
 }
 
 // assignZones restarts the members in three zones: AD, BE and C. The clients are in that of the replica localLetter.

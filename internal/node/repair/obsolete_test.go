@@ -27,3 +27,23 @@ func TestConfirmationCoversNoLaterVersion(t *testing.T) {
 	require.Equal(t, []wire.HintRange{expectedHint}, inventory.listings[0].hints)
 	require.Equal(t, []wire.ShardState{current}, inventory.listings[0].shards)
 }
+
+func TestOnlyAShardThatPrecedesADeletionIsObsolete(t *testing.T) {
+	const version, epoch = 5, 9
+	for name, test := range map[string]struct {
+		shard            wire.ShardState
+		exists, expected bool
+	}{
+		"missed the deletion":        {shard: wire.ShardState{Epoch: epoch - 1, MaxWrittenLSN: version - 1}, expected: true},
+		"missed a checkpoint":        {shard: wire.ShardState{Epoch: epoch - 1, MaxWrittenLSN: version - 1}, exists: true},
+		"applied the deletion":       {shard: wire.ShardState{Epoch: epoch - 1, MaxWrittenLSN: version}},
+		"written by a new database":  {shard: wire.ShardState{Epoch: epoch - 1, MaxWrittenLSN: version + 2}},
+		"fenced by the latest owner": {shard: wire.ShardState{Epoch: epoch, MaxWrittenLSN: version - 1}},
+	} {
+		home := wire.LockState{Name: "db", Lock: wire.Lock{Epoch: epoch}, Checkpoint: wire.Checkpoint{
+			Position: wire.Position{LSN: version + 1, Exists: test.exists}, ShardVersions: []uint64{version},
+		}}
+		test.shard.Name = home.Name
+		require.Equal(t, test.expected, isObsoleteAt(&home, &test.shard), name)
+	}
+}
