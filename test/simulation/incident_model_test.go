@@ -6,7 +6,10 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
@@ -236,4 +239,16 @@ func (m *lossModel) coversAttemptLocked(loss permittedLoss, attempt *commitAttem
 
 func containsTimeBetween(times []time.Time, first, last time.Time) bool {
 	return slices.ContainsFunc(times, func(instant time.Time) bool { return !instant.Before(first) && !instant.After(last) })
+}
+
+func TestLossModelExcusesNoCommitBeforeAFailedDelete(t *testing.T) {
+	const committed = history.Empty + 1
+	m, owner, now := newLossModel(nil), &session{model: &database{name: "db"}}, time.Now()
+	commit := &commitAttempt{session: owner, state: committed, start: now, end: now, copies: []recordCopy{{node: 1, joined: 1, time: now}}}
+	m.attempts["db"] = []*commitAttempt{commit, {session: owner, state: history.Absent, start: now}}
+	loss := permittedLoss{start: now, end: now.Add(time.Hour), endMap: &placement.Map{Groups: []*placement.Group{{Members: []placement.Member{{Node: 1, Joined: 1}}}}}}
+	m.addTombstones(&wire.LockList{Locks: []wire.LockState{{Name: "db", Last: wire.Position{Exists: true}}, {Name: "other"}}})
+	require.False(t, m.coversAttemptLocked(loss, commit, nil), "without a tombstone")
+	m.addTombstones(&wire.LockList{Locks: []wire.LockState{{Name: "db"}}})
+	require.True(t, m.coversAttemptLocked(loss, commit, nil), "with a tombstone")
 }
