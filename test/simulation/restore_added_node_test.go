@@ -5,6 +5,7 @@ import (
 	"time"
 
 	clientcluster "github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -51,5 +52,25 @@ func TestPingDetectsAnotherHistoryWithALowerMapVersion(t *testing.T) {
 		s.requireSuccess("change the history", s.waitUntil(func() error { return checkEqual(running.GetView().RestoreCount, uint32(1)) }))
 		s.requireEqual("the restored map has a lower version", running.GetView().Version < lostView.Version, true)
 		s.requireSuccess("ping in the restored history", running.PingNodes(running.GetView(), pinged).AwaitSuccesses(s.ctx, 1))
+	})
+}
+
+// The owner gives the same cause whether its client or its own check of the log finds the restore first.
+func TestOwnerReportsARestoreThatItsClientHasFound(t *testing.T) {
+	runSurvivorScenarios(t, func(s *scenario, survivor, _ operator) {
+		restoreServers := s.copyAllServers()
+		s.cutPower(s.nodes[:s.NodeCount])()
+		s.requireHealth()
+		owner := s.requireOpen(survivor, survivorDatabaseName)
+		s.commitValues(owner, "a")
+		restoreServers()
+		s.requireSuccess("change the history", s.waitUntil(func() error {
+			fetched, err := survivor.client.FetchMap(s.ctx)
+			if err != nil {
+				return err
+			}
+			return checkEqual(fetched.RestoreCount, uint32(1))
+		}))
+		s.requireLostOwnership(owner, lease.ErrHistoryLost)
 	})
 }

@@ -22,7 +22,11 @@ func (l *Lease) checkNoLoss(view *cluster.View) error {
 	// Until a takeover has finished, the log may turn out to be in further groups.
 	knowsLogEnd := l.state.Load().knowsLogEnd
 	if view.HasLossSince(base, l.Name, l.log.ListGroups()...) {
-		return l.RecordFailure(fmt.Errorf("%w: epoch %d", ErrDisksLost, l.GetEpoch()))
+		cause := fmt.Errorf("%w: epoch %d", ErrDisksLost, l.GetEpoch())
+		if view.RestoreCount > base.RestoreCount {
+			cause = fmt.Errorf("%w: %w", ErrHistoryLost, cause)
+		}
+		return l.RecordFailure(cause)
 	}
 	if knowsLogEnd && view.Version > base.Version {
 		l.lossBase.CompareAndSwap(base, view.Map)
