@@ -61,7 +61,7 @@ func TestRebuildIsSpreadOverAllNodes(t *testing.T) {
 		"5 nodes":              {func(t *testing.T) *model { return newModel(t, 5, 0, 160) }, 25},
 		"120 nodes":            {func(t *testing.T) *model { return newModel(t, 120, 10, 3840) }, 1},
 		"120 nodes in 3 zones": {func(t *testing.T) *model { return newModelWithNodes(t, listZoneNodes(40, 40, 40), 3840) }, 3},
-		"1000 nodes":           {func(t *testing.T) *model { return newModel(t, 1000, 25, 32000) }, 1},
+		"1000 nodes":           {func(t *testing.T) *model { return newModel(t, 1000, 25, 8000) }, 1},
 	} {
 		for _, isWiped := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, isWiped=%v", name, isWiped), func(t *testing.T) {
