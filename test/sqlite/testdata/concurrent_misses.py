@@ -9,11 +9,11 @@ extension_path, page_size = sys.argv[1], int(sys.argv[2])
 PAIR_COUNT, THREAD_COUNT, TRANSACTION_COUNT = 4, 6, 150
 
 
-def open_database():
+def open_database() -> sqlite3.Connection:
     return sqlite3.connect(f"file:misses-{page_size}?vfs=picket", uri=True, isolation_level=None, timeout=60)
 
 
-def run_transactions(thread_index):
+def run_transactions(thread_index: int) -> None:
     generator = random.Random(thread_index)
     with closing(open_database()) as connection:
         for _ in range(TRANSACTION_COUNT):
