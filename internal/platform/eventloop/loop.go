@@ -40,6 +40,7 @@ type Loop struct {
 	watchdog     *time.Timer
 	watchdogTime atomic.Int64
 	spinHistory  spinHistory
+	taskRate     taskRate
 	// taskCount is the length of tasks, for a runner that spins.
 	taskCount atomic.Int32
 

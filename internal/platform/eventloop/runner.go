@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -11,10 +10,6 @@ import (
 )
 
 const (
-	// tasksPerRunner queued tasks take about as long as the wake-up of another thread.
-	tasksPerRunner = 4
-	// maxSpinDuration is about the CPU time of a sleep and its wake-up.
-	maxSpinDuration = 30 * time.Microsecond
 	// stallTimeout bounds the time for which a task that computes, or blocks its thread, delays the others.
 	stallTimeout = 2 * time.Millisecond
 	// The runtime takes the processor from a system call after 10 ms, and its monitor thread then polls every 20 us for a while.
@@ -54,8 +49,9 @@ func (l *Loop) takeTask() (next task, isFound bool) {
 		next = l.tasks[0]
 		l.tasks = slices.Delete(l.tasks, 0, 1)
 		l.taskCount.Add(-1)
+		l.taskRate.countTask()
 	}
-	needsRunner := len(l.tasks) >= tasksPerRunner*l.runnerCount && l.runnerCount < l.processorCount
+	needsRunner := len(l.tasks) >= l.taskRate.getPolicy().tasksPerRunner*l.runnerCount && l.runnerCount < l.processorCount
 	if needsRunner {
 		l.runnerCount++
 	}
@@ -104,7 +100,7 @@ func (l *Loop) spinForWork() (hasWork bool) {
 	duration := l.source.GetSpinDuration()
 	isGuess := duration == 0 && l.spinHistory.allowSpin()
 	if isGuess {
-		duration = maxSpinDuration
+		duration = l.taskRate.getPolicy().spinDuration
 	}
 	for endTime := readClock() + duration; !hasWork && readClock() < endTime; hasWork = l.pollWork() {
 		blocking.Yield()
@@ -180,24 +176,4 @@ func (l *Loop) stopLocked() {
 		l.watchdog.Stop()
 	}
 	l.events.setRelay(true)
-}
-
-// spinHistory permits spinning while most spins find work. Otherwise it permits every probeInterval-th, to notice a change.
-type spinHistory struct {
-	// balance is the number of successes less that of failures, within maxBalance of 0.
-	balance, skipCount atomic.Int32
-}
-
-func (h *spinHistory) allowSpin() bool {
-	const probeInterval = 16
-	return h.balance.Load() > 0 || h.skipCount.Add(1)%probeInterval == 0
-}
-
-func (h *spinHistory) recordSpin(hasWork bool) {
-	const maxBalance = 8
-	if balance := h.balance.Load(); hasWork {
-		h.balance.Store(min(balance+1, maxBalance))
-	} else {
-		h.balance.Store(max(balance-1, -maxBalance))
-	}
 }
