@@ -21,8 +21,8 @@ enum {
     // fails.
     REQUIRED_ADDRESS_SPACE_MIB = 1500,
     // The runtime opens its cgroup's files, and then aborts without an epoll instance and an
-    // eventfd. The event loop has two more epoll instances.
-    REQUIRED_DESCRIPTOR_COUNT = 8,
+    // eventfd.
+    REQUIRED_DESCRIPTOR_COUNT = 6,
     // Goroutines have stacks of their own.
     THREAD_STACK_SIZE = 1 << 20,
     HOST_CHECK_INTERVAL_SECONDS = 1,

@@ -54,7 +54,7 @@ func AwaitReplies(endpoints []Endpoint, class TrafficClass, signal Signal, timeo
 	if owned, hasClient := signal.(*clientSignal); hasClient && class != ClassBulk && owned.client.replyReader.isEnabled {
 		client := owned.client
 		defer client.replyReader.waiterCount.Add(-1)
-		if client.replyReader.waiterCount.Add(1) == 1 && (client.eventLoop == nil || client.eventLoop.IsStopped()) {
+		if client.replyReader.waiterCount.Add(1) == 1 {
 			deadline := time.Now().Add(timeout)
 			client.readReplies(endpoints, class, signal, deadline)
 			timeout = time.Until(deadline)

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -41,8 +40,6 @@ type Client struct {
 	replyReader replyReader
 
 	expectsLockedThreads bool
-	// eventLoop is nil unless the process has one.
-	eventLoop *eventloop.Loop
 
 	// ctx ends when the client is closed.
 	ctx    context.Context
@@ -85,9 +82,6 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 	c.classes[ClassBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
 	// In the Go scheduler, the thread that reads a frame's last acknowledgement can go on to run its leader.
 	c.classes[ClassCommit].blocksThread = false
-	if loop := eventloop.GetProcessLoop(); loop != nil {
-		c.useEventLoop(loop)
-	}
 	options.Revocations.Subscribe(c.applyRevocations)
 	return c
 }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 )
 
 const (
@@ -64,8 +63,6 @@ type epoll struct {
 	tryPoll func(uintptr) bool
 	// idleWaiter is nil unless pollerOptions.parksWhenIdle is set.
 	idleWaiter *idleWaiter
-	// watcher is nil unless pollerOptions.eventLoop is set.
-	watcher *eventloop.Watcher
 
 	lastYieldTime time.Time
 	// shortWaitCount counts the consecutive waits below maxBusyWait, until the poller is busy.
@@ -115,10 +112,6 @@ func (e *epoll) changeEvents(descriptor int, oldEvents, newEvents uint32) error 
 
 // waitEvents returns the ready descriptors, possibly none. The result is valid until the next call.
 func (e *epoll) waitEvents() ([]unix.EpollEvent, error) {
-	if e.watcher != nil {
-		e.watcher.AwaitInput(e.tryPoll)
-		return e.events[:e.eventCount], nil
-	}
 	if e.runtimePoller != nil {
 		err := e.runtimePoller.Read(e.tryPoll)
 		return e.events[:e.eventCount], err
@@ -189,9 +182,6 @@ func (e *epoll) interruptWait() {
 }
 
 func (e *epoll) closeDescriptors() {
-	if e.watcher != nil {
-		e.watcher.Close()
-	}
 	// close releases a descriptor even if it reports an error.
 	_ = e.wakeFile.Close()
 	_ = e.file.Close()

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -31,8 +30,6 @@ type pollerOptions struct {
 	batchDelay time.Duration
 	// recoversPanics makes a panic close the stream that was being served, and not end the process.
 	recoversPanics bool
-	// eventLoop, if set, does the waiting. It needs blocksThread, which keeps the runtime's poller from waking a thread too.
-	eventLoop *eventloop.Loop
 }
 
 // poller is the goroutine that reads a set of streams, and that writes what
@@ -57,12 +54,6 @@ func startPoller(options pollerOptions) (*poller, error) {
 	instance, err := openEpoll(options.blocksThread, options.parksWhenIdle)
 	if err != nil {
 		return nil, err
-	}
-	if options.eventLoop != nil {
-		if instance.watcher, err = options.eventLoop.WatchDescriptor(instance.descriptor); err != nil {
-			instance.closeDescriptors()
-			return nil, err
-		}
 	}
 	p := &poller{
 		pollerOptions: options,

@@ -50,8 +50,6 @@ func NewSignal(network Network) Signal {
 	switch {
 	case !isClient:
 		return NewChannelSignal()
-	case client.eventLoop != nil:
-		return &clientSignal{&loopSignal{channelSignal: make(channelSignal, 1), loop: client.eventLoop}, client}
 	case client.expectsLockedThreads:
 		return &clientSignal{&futexSignal{wakeQueue: &client.wakeQueue}, client}
 	}

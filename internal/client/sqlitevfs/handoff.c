@@ -104,9 +104,6 @@ void picket_run_request(picket_request *request, bool has_successor) {
     } else if (request->message.operation == OP_WAIT_FOR_LOCK) {
         submit_request(request);
         wait_for_completion(request, 0);
-        // The threads of a busy pool take turns, so this one continues the chain of the last.
-        history.completion_time = picket_read_boot_time();
-        history.was_gap_short = true;
     } else {
         hand_off_request(request, has_successor);
     }

@@ -5,6 +5,7 @@ package sqlitevfs
 import "C"
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,148 +16,143 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
-	"github.com/pumice-fleetworks/picket/internal/platform/eventloop"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-const (
-	// fallbackPollInterval applies if the kernel has refused the event loop's descriptors.
-	fallbackPollInterval = time.Millisecond
-	// After a request that overlaps another, overlapMemory more are treated as if they did.
-	overlapMemory = 8
-)
+// fallbackPollInterval applies if the runtime's poller has refused the eventfd.
+const fallbackPollInterval = time.Millisecond
 
 var requestQueue = &C.picket_requests
 
-// handoffQueue is Go's side of requestQueue. It implements eventloop.Source.
-type handoffQueue struct {
+// workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
+// A worker outlives its request, so that the next one finds a grown stack.
+type workerPool struct {
 	newestRequest *atomic.Pointer[request]
 	isPolled      *atomic.Uint32
 	busyCount     *atomic.Int32
 
-	loop    *eventloop.Loop
-	batches sync.Pool
-	// overlapCredit is what remains of overlapMemory.
-	overlapCredit atomic.Int64
-	// expectsRequest is set if the last request was the only active one, and its thread is about to send another.
-	expectsRequest atomic.Bool
-}
-
-var handoffs = handoffQueue{
-	newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
-	isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),
-	busyCount:     (*atomic.Int32)(unsafe.Pointer(&requestQueue.busy_count)),
-	batches:       sync.Pool{New: func() any { return new(transport.SendBatch) }},
+	mutex sync.Mutex
+	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
+	idleWorkers []chan *request
 }
 
 // ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
 func ServeHandoffs() {
+	pool := &workerPool{
+		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
+		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),
+		busyCount:     (*atomic.Int32)(unsafe.Pointer(&requestQueue.busy_count)),
+	}
 	if runtime.GOMAXPROCS(0) == 1 {
-		handoffs.busyCount.Add(1)
+		pool.busyCount.Add(1)
 	}
-	var err error
-	if handoffs.loop, err = eventloop.Open(&handoffs, int(requestQueue.descriptor)); err == nil {
-		err = handoffs.loop.Run()
+	var batch transport.SendBatch
+	notifications, err := os.NewFile(uintptr(requestQueue.descriptor), "eventfd").SyscallConn()
+	if err != nil {
+		panic(err)
 	}
+	// The runtime's poller is edge-triggered, so it reports each write without a read.
+	err = notifications.Read(func(uintptr) (isDone bool) {
+		pool.startRequests(&batch)
+		return false
+	})
 	engine.GetLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
 	for range time.Tick(fallbackPollInterval) {
-		for _, r := range handoffs.takeRequests(nil) {
-			go r.serveUncounted()
-		}
+		pool.startRequests(&batch)
 	}
 }
 
-// HasRequests implements eventloop.Source.
-func (q *handoffQueue) HasRequests() bool { return q.newestRequest.Load() != nil }
-
-// SetPolled implements eventloop.Source.
-func (q *handoffQueue) SetPolled(isPolled bool) {
-	var flag uint32
-	if isPolled {
-		flag = 1
-	}
-	q.isPolled.Store(flag)
-}
-
-// GetSpinDuration implements eventloop.Source.
-func (q *handoffQueue) GetSpinDuration() time.Duration {
-	if q.expectsRequest.Load() && q.busyCount.Load() == 0 {
-		return C.MAX_GAP_NANOSECONDS
-	}
-	return 0
-}
-
-// StartRequests implements eventloop.Source. The cache misses of one pass share their packets.
-func (q *handoffQueue) StartRequests() {
-	batch := q.batches.Get().(*transport.SendBatch)
-	defer q.batches.Put(batch)
+// startRequests runs on the goroutine of ServeHandoffs. The cache misses of one pass share their packets.
+func (p *workerPool) startRequests(batch *transport.SendBatch) {
 	var buffer [64]*request
-	for _, r := range q.takeRequests(buffer[:0]) {
-		if !q.startRead(r, batch) {
-			// A lone request has no other to share a thread with. While the loop is stopped, it reads its own replies.
-			q.loop.StartJob(r, r.message.operation != C.OP_WAIT_FOR_LOCK && !q.recordOverlap())
+	for _, r := range p.takeRequests(buffer[:0]) {
+		if !p.startRead(r, batch) {
+			p.startRequest(r)
 		}
 	}
 	batch.Flush()
 }
 
-// recordOverlap reports whether the request that is starting, or a recent one, has overlapped another.
-func (q *handoffQueue) recordOverlap() bool {
-	if q.busyCount.Load() > 0 {
-		q.overlapCredit.Store(overlapMemory)
-		return true
-	}
-	return q.overlapCredit.Add(-1) >= 0
-}
-
 // startRead leaves the reads of a lone chain to a worker, which spins for the replies.
-func (q *handoffQueue) startRead(r *request, batch *transport.SendBatch) (isStarted bool) {
-	if r.message.operation != C.OP_READ || bool(r.is_chained) && q.busyCount.Load() == 0 {
+func (p *workerPool) startRead(r *request, batch *transport.SendBatch) (isStarted bool) {
+	if r.message.operation != C.OP_READ || bool(r.is_chained) && p.busyCount.Load() == 0 {
 		return false
 	}
-	q.busyCount.Add(1)
+	p.busyCount.Add(1)
 	r.code = engineabi.SQLiteOK
 	if isStarted = session.StartRead(engine.Call{Message: (*engineabi.Message)(unsafe.Pointer(&r.message))}, r, batch); !isStarted {
-		q.busyCount.Add(-1)
+		p.busyCount.Add(-1)
 	}
 	return isStarted
 }
 
 // FinishFetch implements volume.FetchWaiter.
 func (r *request) FinishFetch() {
-	handoffs.busyCount.Add(-1)
+	atomic.AddInt32((*int32)(&requestQueue.busy_count), -1)
 	r.wakeCaller()
 }
 
 // takeRequests empties the queue into buffer, oldest first.
-func (q *handoffQueue) takeRequests(buffer []*request) []*request {
-	for r := q.newestRequest.Swap(nil); r != nil; r = (*request)(r.next) {
+func (p *workerPool) takeRequests(buffer []*request) []*request {
+	for r := p.newestRequest.Swap(nil); r != nil; r = (*request)(r.next) {
 		buffer = append(buffer, r)
 	}
 	slices.Reverse(buffer)
 	return buffer
 }
 
-// Run implements eventloop.Job.
-func (r *request) Run() { handoffs.serveRequest(r) }
-
-func (q *handoffQueue) serveRequest(r *request) {
-	if r.message.operation == C.OP_WAIT_FOR_LOCK { // A sleep is no load that should end the spinning of others.
-		r.serveUncounted()
+func (p *workerPool) startRequest(r *request) {
+	p.mutex.Lock()
+	last := len(p.idleWorkers) - 1
+	if last < 0 {
+		p.mutex.Unlock()
+		go p.runWorker(r)
 		return
 	}
-	q.busyCount.Add(1)
-	r.serveCall()
-	expectsRequest := q.busyCount.Add(-1) == 0 && bool(r.is_chained)
-	if q.expectsRequest.Store(expectsRequest); expectsRequest {
-		q.loop.Resume()
-	}
-	r.wakeCaller()
+	worker := p.idleWorkers[last]
+	p.idleWorkers = p.idleWorkers[:last]
+	p.mutex.Unlock()
+	worker <- r
 }
 
-func (r *request) serveUncounted() {
+func (p *workerPool) runWorker(r *request) {
+	requests := make(chan *request, 1)
+	for {
+		if r = p.serveRequest(r); r == nil {
+			p.mutex.Lock()
+			p.idleWorkers = append(p.idleWorkers, requests)
+			p.mutex.Unlock()
+			r = <-requests
+		}
+	}
+}
+
+// serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
+func (p *workerPool) serveRequest(r *request) *request {
+	if r.message.operation == C.OP_WAIT_FOR_LOCK { // A sleep is no load that should end the spinning of others.
+		r.serveCall()
+		r.wakeCaller()
+		return nil
+	}
+	p.busyCount.Add(1)
 	r.serveCall()
+	shouldPoll := p.busyCount.Add(-1) == 0 && bool(r.is_chained) && p.isPolled.CompareAndSwap(0, 1)
 	r.wakeCaller()
+	if !shouldPoll {
+		return nil
+	}
+	for startTime := time.Now(); p.newestRequest.Load() == nil && time.Since(startTime) < C.MAX_GAP_NANOSECONDS; {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+	}
+	p.isPolled.Store(0)
+	requests := p.takeRequests(make([]*request, 0, 16))
+	if len(requests) == 0 {
+		return nil
+	}
+	for _, other := range requests[1:] {
+		p.startRequest(other)
+	}
+	return requests[0]
 }
 
 // wakeCaller ends the life of r. A wake-up at its address is then at worst spurious.
