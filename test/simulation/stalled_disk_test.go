@@ -85,24 +85,47 @@ func (s *scenario) slowDownDisks(members string, period time.Duration) (restore 
 	return func() { setHook(nil) }
 }
 
+func (s *scenario) isReplica(letter rune) bool {
+	return slices.Contains(placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount]), s.getMember(letter).id)
+}
+
 func TestRegressionStandbyReplacesReplicaWithVerySlowDisk(t *testing.T) {
 	runScenarioWith(t, func(changed *settings) { changed.Timeouts.Lost = 15 * time.Second }, func(s *scenario) {
 		s.createStripes()
 		owner, slow := s.openOn(memberLetters), s.getMember('A')
-		isReplica := func() bool {
-			return slices.Contains(placement.ListNodes(s.monitors.getMap().Groups[0].Members[:placement.ReplicaCount]), slow.id)
-		}
 		restore := s.slowDownDisks("A", 9*time.Second)
 		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(time.Second) {
 			owner.requireCommit(1, time.Since(start).String())
 			if time.Since(start) > 30*time.Second {
-				s.requireEqual("A is a replica", isReplica(), false)
+				s.requireEqual("A is a replica", s.isReplica('A'), false)
 			}
 		}
 		s.requireEqual("state of A", s.requireStatus().Nodes[slow.id-1].State, status.NodeLost)
 		restore()
 		s.requireHealth()
 		s.requireEqual("A votes with a fast disk", s.isVoter('A'), true)
+		s.requireSuccess("close", owner.closeSession())
+		s.verifyOn("ABD", owner)
+	})
+}
+
+func TestDemotedReplicaRegainsItsRoleOnlyWithAFastDisk(t *testing.T) {
+	runScenarioWith(t, useDefaultPromotion, func(s *scenario) {
+		s.createStripes()
+		owner, restore := s.openOn(memberLetters), s.slowDownDisks("A", 9*time.Second)
+		for start := time.Now(); time.Since(start) < time.Minute; time.Sleep(time.Second) {
+			owner.requireCommit(1, time.Since(start).String())
+			switch elapsed := time.Since(start); {
+			case elapsed > 30*time.Second:
+				s.requireEqual("A is a replica", s.isReplica('A'), false)
+				s.getMember('B').startProcess()
+			case elapsed > 20*time.Second:
+				s.getMember('B').killProcess() // A demotion needs a second replica that is down.
+			}
+		}
+		restore()
+		s.requireHealth()
+		s.requireEqual("A is a replica with a fast disk", s.isReplica('A'), true)
 		s.requireSuccess("close", owner.closeSession())
 		s.verifyOn("ABD", owner)
 	})

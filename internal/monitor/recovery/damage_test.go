@@ -74,6 +74,34 @@ func TestRequirementsAndDamage(t *testing.T) {
 	}
 }
 
+// The home group has the checkpoint at 10 and the records up to 12. Later records are in the groups to which the log has moved.
+func TestDamageOfMovedLogs(t *testing.T) {
+	for name, test := range map[string]struct {
+		// movedRanges has the first and the last LSN of each moved log.
+		movedRanges  [][2]uint64
+		shardVersion uint64
+		isDamaged    bool
+	}{
+		"two moves":            {[][2]uint64{{13, 20}, {21, 30}}, 30, false},
+		"lost move":            {[][2]uint64{{14, 20}}, 10, true},
+		"lost first moved log": {[][2]uint64{{21, 30}}, 10, true},
+		"lost last moved log":  {[][2]uint64{{13, 20}}, 21, true},
+	} {
+		clusterMap, disks := createSingleGroup(nil)
+		clusterMap.Layout.GroupCount = 3
+		homeIndex := clusterMap.Layout.GetLockGroup(testName)
+		for index := placement.GroupIndex(1); index < 3; index++ {
+			clusterMap.Groups = append(clusterMap.Groups, &placement.Group{Index: index, Members: clusterMap.Groups[0].Members})
+		}
+		groups := []wire.GroupSurvey{{Group: homeIndex, Logs: createLog(true, 10, 11, 12), Shards: createShard(test.shardVersion, 1)}}
+		for index, lsns := range test.movedRanges {
+			groups = append(groups, wire.GroupSurvey{Group: (groups[index].Group + 1) % 3, Logs: createLog(true, 0, lsns[0], lsns[1])})
+		}
+		disks[1] = &wire.DiskSurvey{Groups: groups}
+		require.Equal(t, test.isDamaged, len(listDamagedNames(clusterMap, disks, disks)) > 0, name)
+	}
+}
+
 func TestPurgedNameIsNotDamagedBySecondRecovery(t *testing.T) {
 	purged := wire.GroupSurvey{Floors: wire.Floors{Epoch: 50, Purged: 50}}
 	members := []wire.GroupSurvey{purged, purged, purged, {Shards: createShard(30, 1)}}
