@@ -58,9 +58,10 @@ func (p *Prefetcher) GetLastLeafOffset() int64 { return p.lastLeafOffset }
 // IsScanning reports whether RecordPage needs the prefetched pages too, and not only the missed ones.
 func (p *Prefetcher) IsScanning() bool { return p.scans[0].rootIndex != 0 || p.scans[1].rootIndex != 0 }
 
-// MayBlock reports whether the next calls of RecordPage can wait for a request.
-func (p *Prefetcher) MayBlock() bool {
-	return max(p.scans[0].readCount, p.scans[1].readCount) >= minScanReadCount
+// MayBlock reports whether the next pageCount calls of RecordPage can wait for a request. Only a scan of length rootFetchReadCount waits.
+// A call lengthens a scan by one, or starts one at up to minScanReadCount.
+func (p *Prefetcher) MayBlock(pageCount int) bool {
+	return max(p.scans[0].readCount, p.scans[1].readCount) >= minScanReadCount || minScanReadCount+pageCount > rootFetchReadCount
 }
 
 // RecordPage follows the read of a page of at least 512 bytes.

@@ -28,6 +28,13 @@ func (f *file) announceChildren(page []byte) {
 	}
 }
 
+// countUnreportedPages returns an upper bound of the calls of RecordPage in the next reportReads.
+func (f *file) countUnreportedPages() int {
+	history := &f.state.History
+	pagesPerBlock := max(engineabi.BlockSize/max(history.PageSize, engineabi.MinPageSize), 1)
+	return 1 + int(history.PrefetchedCount)*int(pagesPerBlock)
+}
+
 // reportReads passes the glue's history of reads to the volume's read-ahead.
 func (f *file) reportReads() {
 	history := &f.state.History
