@@ -79,6 +79,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The space of a large rewrite](rewrite-space.md)
 - [A commit's path through a node](node-commit-path.md)
 - [A node's read path](node-read-path.md)
+- [The large shape after the new read path, folds and cache](large-shape-progress.md)
 - [Run files](run-files.md)
 - [Scattered reads and hot pages](scattered-reads.md)
 - [Shard repair](shard-repair.md)

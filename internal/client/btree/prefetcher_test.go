@@ -37,7 +37,7 @@ func buildSmallLeaf(pageType byte, cells ...[]byte) []byte {
 	return content
 }
 
-// The event loop reads the replies, so a wait inside it would stall all databases of the process until the request's timeout.
+// One goroutine starts the cache misses of all databases of the process, so it must not wait for a prefetch.
 func TestMayBlockCoversScanThatStartsWithinOneReport(t *testing.T) {
 	var entries [][]byte
 	for rowID := range byte(rootFetchReadCount) {
