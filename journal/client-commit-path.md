@@ -107,3 +107,31 @@ or a second connection opens, the pages are rebuilt from the cache and the delta
 | Update the cache in reverse order, to start with the blocks still in L2 | 0-3% worse |
 | `PREFETCHT1` of the cached block, while the checksum is computed | From 2% better to 2% worse |
 | The same one frame ahead, predicted from the transaction's reads, while SQLite computes its checksum | 1-6% worse |
+
+## A third pass: threads and wake-ups
+
+A C program measured these medians on idle cores of the VM. A `FUTEX_WAKE` takes its caller 12 µs, and the thread runs after 42 µs, having spent 16 µs of CPU time on its sleep.
+Eight wake-ups take 59 µs, or 45 in one call, which delays the median thread by 11 µs more. A timer without slack is 34 µs late.
+
+Timestamps in the extension at `a78e9ff` gave this path, in WAL mode on tmpfs with 133 databases. Other work kept the machine over 80% busy, so the medians
+show the proportions, and exceed an idle machine's times. An idle machine was not traced.
+
+| Step | Thread, lock or system call | 10,000 commits/s on 5 cores, µs | 44,000 on 32 cores |
+|---|---|---|---|
+| Submit the request | The host's thread: a lock-free list, a write to the eventfd if it was empty, `FUTEX_WAIT` | 1 | 0 |
+| Go takes it | The runtime's poller wakes a thread | 46 | 58 |
+| A worker starts | The pool's mutex and a channel; often another thread | 15 | 85 |
+| Wait for a frame | The stream's mutex | 75 | 142 |
+| Three sends | The frame's leader: TLS and `sendto`, one after another | 104 | 121 |
+| Until the third acknowledgement | The nodes; the runtime's poller, `epoll_pwait` and `recvfrom` | 255 | 748 |
+| The leader resumes | A channel | 16 | 77 |
+| The writer resumes | A channel, behind the frame's other writers | 27 | 425 |
+| Comparing pages before all this, and updating the cache now | The volume's and the cache's mutexes | 25 | 16 |
+| The host's thread resumes | `FUTEX_WAKE` | 40 | 43 |
+
+The rows of 255 and 25 µs are differences of medians. The two serial sections are the leader's sends, and the writers of one frame, which each update the cache and wake a thread.
+
+At 53,200 commits/s the client took 143 µs. Waking the host's threads was 14% of the samples and their waits 12%, the Go scheduler 9%, sends 8%, installing records 6%,
+comparing pages 5%, pollers 3% and checkpoints 2%. On a saturated slice it took 86 µs, of which SQLite, libc and the generator were 39%. No function of Picket exceeded 2% by itself.
+
+[An event loop](event-loop.md) removed the scheduler's wake-ups, and was not kept.
