@@ -240,6 +240,10 @@ func (s listReadStore) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, e
 	if blocks := s.readAsynchronously(&list); blocks != nil {
 		return blocks, nil
 	}
+	// A fold closes the files that no read has used since the previous fold. This opens them again, as a node does.
+	if blocks := s.ReadPointBlocks(&list); blocks != nil {
+		return blocks, nil
+	}
 	return s.Store.ReadBlocks(request)
 }
 
