@@ -102,6 +102,10 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		}
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
+	case *wire.AnnounceBackup:
+		c.queueReply(nil, n.backupServices.AddService(peer, request.Service, c.startUptime))
+	case *wire.ListBackupServices:
+		c.queueReply(n.backupServices.ListServices(peer, c.startUptime), nil)
 	case *wire.GetLatencies:
 		c.queueReply(new(n.getLatencies()), nil)
 	case *wire.GetMap:
@@ -192,7 +196,7 @@ func (c *call) queueReply(body wire.Message, err error) {
 	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)
-	reply.IsDiskFull = n.locks.IsDiskFull()
+	reply.IsDiskFull, reply.HasBackupService = n.locks.IsDiskFull(), n.backupServices.HasService(c.startUptime)
 	n.requestLatencies[classifyRequest(c.request)].AddSample(time.Since(n.startTime) - c.startUptime)
 	c.responder.QueueReply(&reply)
 }

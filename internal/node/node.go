@@ -96,6 +96,7 @@ type Node struct {
 	// requestLatencies is indexed by wire.Operation.
 	requestLatencies [wire.OperationFlush]latency.Histogram
 	clientReports    clientreports.Table
+	backupServices   clientreports.BackupServices
 	admission        admission.Queue
 
 	// clusterMap is nil until the first heartbeat is answered. shards, hints, repairer and groups are set before it.

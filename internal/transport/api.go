@@ -45,7 +45,8 @@ const (
 
 // Endpoint is a server's address and the name that its certificate must have.
 type Endpoint struct {
-	Address    string
+	Address string
+	// ServerName is a DNS name, or the result of Peer.GetURI for a server that has the certificate of a client.
 	ServerName string
 	// Registration, if set, is the only process of a node whose replies count; see EnforceRegistration.
 	Registration placement.Registration

@@ -187,7 +187,7 @@ func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 	}
 	defer limitHandshake(c.ctx, connection)()
 	tlsConfig := c.tlsConfig.Clone()
-	tlsConfig.ServerName = key.ServerName
+	requireServerName(tlsConfig, key.ServerName)
 	result := link{socket: &socket{Conn: connection, counters: &c.counters}}
 	result.session = tls.Client(result.socket, tlsConfig)
 	if err := result.requestClass(key.class, c.options.Revocations); err != nil {

@@ -101,7 +101,15 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
 		return Peer{}, fmt.Errorf("certificate %q has the URIs %v, expected one with scheme %s", certificate.Subject, certificate.URIs, identityScheme)
 	}
-	uri := certificate.URIs[0]
+	return ParseIdentity(certificate.URIs[0].String())
+}
+
+// ParseIdentity is the inverse of Peer.GetURI.
+func ParseIdentity(identity string) (Peer, error) {
+	uri, err := url.Parse(identity)
+	if err != nil {
+		return Peer{}, err
+	}
 	query, err := url.ParseQuery(uri.RawQuery)
 	var nodeID uint64
 	if err == nil && query.Has(nodeParameter) {

@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},
 	{"node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"protocol/commitlog", "platform/config", "node/diskhistory", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
-	{"client/activity", "client/lease", "monitor/audit", "monitor/recovery", "node/repair"},
+	{"client/activity", "client/forwarder", "client/lease", "monitor/audit", "monitor/recovery", "node/repair"},
 	{"client/logreader", "client/readahead", "client/shardclient"},
 	{"client/logwriter"},
 	{"admin/deployment", "client/quorum", "admin/status"},

@@ -53,6 +53,8 @@ type Client struct {
 	RecoveryTransfers TransferLimiter
 	// JitterMargins delays the hedges of writes, by traffic class.
 	JitterMargins [transport.ClassCount]JitterMargin
+	// BackupNode is the ID of the first node that has set wire.Reply.HasBackupService since the value was last 0.
+	BackupNode atomic.Uint32
 
 	view atomic.Pointer[View]
 	// seedLock is held by the caller that fetches the first view, and by a fetch in the background.

@@ -59,6 +59,9 @@ func (c *Client) ObserveReply(node placement.NodeID, reply *wire.Reply, err erro
 		return
 	}
 	SetFlag(&view.GetPeer(node).isDiskFull, reply.IsDiskFull)
+	if reply.HasBackupService && c.BackupNode.Load() == 0 {
+		c.BackupNode.Store(uint32(node))
+	}
 	if view.GetPeer(node).recordRate.Store(reply.RecordRate); reply.MapVersion > view.Version {
 		c.requestMap(node)
 	}

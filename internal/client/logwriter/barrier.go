@@ -41,6 +41,10 @@ func (w *Writer) rewriteLastRecord(recovery *logreader.Recovery) error {
 	if recordCount == 0 {
 		return nil
 	}
+	// The previous owner may have died before it forwarded these. Each is committed, because it has a successor.
+	for index := range recordCount - 1 {
+		w.Backup.AddRecord(&recovery.Records[index], true)
+	}
 	return w.replicateRecord(recovery.Records[recordCount-1], timing.OperationTimeout)
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/forwarder"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
@@ -17,6 +18,7 @@ type Streams struct {
 	// hedgeCredit is the budget for hedged appends; see hedgeCost.
 	hedgeCredit atomic.Int64
 	selector    groupSelector
+	forwarder   *forwarder.Forwarder
 
 	mutex   sync.Mutex
 	byGroup map[placement.GroupIndex]*stream
@@ -26,7 +28,7 @@ type Streams struct {
 func NewStreams(client *cluster.Client) *Streams {
 	s := &Streams{
 		client: client, busyRecordCount: cmp.Or(client.BusyRecordCount, defaultBusyRecordCount),
-		selector: groupSelector{client: client}, byGroup: map[placement.GroupIndex]*stream{},
+		selector: groupSelector{client: client}, byGroup: map[placement.GroupIndex]*stream{}, forwarder: forwarder.New(client),
 	}
 	s.hedgeCredit.Store(maxHedgeCredit)
 	return s

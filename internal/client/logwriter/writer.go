@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/client/forwarder"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -36,6 +37,8 @@ type Writer struct {
 	client  *cluster.Client
 	streams *Streams
 	lease   *lease.Lease
+	// Backup receives each committed record.
+	Backup *forwarder.Queue
 	positions
 	chunks                         chunkTable
 	hedgeCount, twoCopyCommitCount atomic.Uint64
@@ -81,6 +84,7 @@ type Status struct {
 func (s *Streams) NewWriter(ownerLease *lease.Lease) *Writer {
 	w := &Writer{client: s.client, streams: s, lease: ownerLease, lock: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1)}
 	w.entry.writer, w.entry.signal = w, transport.NewSignal(s.client.Network)
+	w.Backup = s.forwarder.NewQueue(ownerLease.Name)
 	ownerLease.SetLog(w)
 	return w
 }
@@ -161,6 +165,7 @@ func (w *Writer) replicateRecord(record wire.Record, timeout time.Duration) erro
 	w.entry.record.Payload = nil
 	if err == nil {
 		w.setCommitted(record.Position, w.unfinished != nil)
+		w.Backup.AddRecord(&record, record.OriginEpoch != w.lease.GetEpoch())
 	}
 	return err
 }

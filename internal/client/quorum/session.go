@@ -142,6 +142,8 @@ func (s *Session) MoveLogHome(head wire.Position) wire.Position { return s.write
 
 // Close releases the lease, after storing final if it is not nil. The session ends even on an error.
 func (s *Session) Close(ctx context.Context, final *wire.Checkpoint) error {
+	s.writer.Backup.StartFlush()
+	defer s.writer.Backup.AwaitFlush(ctx)
 	isUsable := s.lease.IsValid()
 	s.lease.Close()
 	if !isUsable {

@@ -1,4 +1,4 @@
-// Package clientreports keeps the latest activity of the client processes that report to one node. It has no I/O.
+// Package clientreports keeps what client processes report to one node: their latest activity, and the addresses of backup services. It has no I/O.
 package clientreports
 
 import (

@@ -113,6 +113,8 @@ type Reply struct {
 	RecordRate uint32
 	// IsDiskFull says that a storage node's commit log cannot grow.
 	IsDiskFull bool
+	// HasBackupService says that a storage node would list one for ListBackupServices.
+	HasBackupService bool
 	// Body is nil for a request that only needs a status.
 	Body Message
 }
@@ -125,6 +127,9 @@ func (r *Reply) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.MapVersion)
 	codec.CodeInteger(c, &r.RecordRate)
 	codec.CodeBool(c, &r.IsDiskFull)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &r.HasBackupService)
+	}
 	codeMessage(c, &r.Body)
 }
 

@@ -1,0 +1,135 @@
+package forwarder
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	retryDelay = 250 * time.Millisecond
+	// retryTimeout is the time after which a destination whose requests fail drops its records.
+	retryTimeout = 15 * time.Second
+)
+
+// destination holds the batches for one service.
+type destination struct {
+	forwarder *Forwarder
+	service   wire.BackupService
+	peer      transport.Peer
+	// clockOffset is an upper bound of the service's clock minus the client's at offsetTime, or 0. Only the sender uses both.
+	clockOffset, offsetTime time.Duration
+
+	mutex     sync.Mutex
+	address   string
+	batches   []batch
+	size      int
+	isSending bool
+}
+
+// acceptsName also keeps a database's content from a service whose certificate could not read it.
+func (d *destination) acceptsName(name string) bool {
+	return strings.HasPrefix(name, d.service.NamePrefix) && d.peer.CanAccess(placement.GetDatabaseName(name))
+}
+
+// tryUpdateAddress reports whether service is that of d, possibly after a restart.
+func (d *destination) tryUpdateAddress(service wire.BackupService) bool {
+	address := service.Address
+	if service.Address = d.service.Address; service != d.service {
+		return false
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.address = address
+	return true
+}
+
+func (d *destination) getSize() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.size
+}
+
+func (d *destination) addBatches(batches []batch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, added := range batches {
+		added.queue.unsentCount.Add(1)
+		d.batches, d.size = append(d.batches, added), d.size+added.size
+	}
+}
+
+// dropBatches leaves those of the request in flight.
+func (d *destination) dropBatches() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	releaseBatches(d.batches)
+	d.batches, d.size = nil, 0
+}
+
+func (d *destination) startSending() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(d.batches) > 0 && !d.isSending {
+		d.isSending = true
+		d.forwarder.startTask(d.runSender)
+	}
+}
+
+// takeBatches returns those of the next request.
+func (d *destination) takeBatches() (batches []batch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	count, size := 0, 0
+	for ; count < len(d.batches) && (count == 0 || size+d.batches[count].size <= maxRequestSize); count++ {
+		size += d.batches[count].size
+	}
+	batches = slices.Clone(d.batches[:count])
+	d.batches, d.size, d.isSending = slices.Delete(d.batches, 0, count), d.size-size, count > 0
+	return batches
+}
+
+func (d *destination) runSender() {
+	client := d.forwarder.client
+	for batches := d.takeBatches(); len(batches) > 0; batches = d.takeBatches() {
+		request := &wire.ForwardRecords{Logs: make([]wire.ForwardedLog, len(batches))}
+		for index, sent := range batches {
+			request.Logs[index] = sent.ForwardedLog
+		}
+		for deadline := time.Now().Add(retryTimeout); ; {
+			err := d.sendRequest(request)
+			if err == nil || clock.Sleep(client.GetContext(), retryDelay) != nil {
+				break
+			}
+			if time.Now().After(deadline) {
+				client.Logger.Warn("cannot forward records to a backup service, which will copy the changed blocks instead", "service", d.service.Member, "error", err)
+				d.dropBatches()
+				break
+			}
+		}
+		releaseBatches(batches)
+	}
+}
+
+func (d *destination) sendRequest(request *wire.ForwardRecords) error {
+	client := d.forwarder.client
+	d.mutex.Lock()
+	endpoint := transport.Endpoint{Address: d.address, ServerName: d.service.Identity}
+	d.mutex.Unlock()
+	sendTime := client.Clock()
+	if request.SendTime, request.MaxServiceTime = sendTime.Microseconds(), 0; d.clockOffset != 0 {
+		// NTP slews each of the two clocks by at most 0.05%.
+		request.MaxServiceTime = (sendTime + d.clockOffset + (sendTime-d.offsetTime)/1000).Microseconds()
+	}
+	reply, err := transport.Call(client.GetContext(), client.Network, endpoint, transport.ClassBulk, request)
+	if d.clockOffset = 0; err == nil {
+		d.clockOffset, d.offsetTime = reply.Clock.Time-sendTime, sendTime
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+// Package forwarder sends the committed records of a process to the backup services; see docs/design/backup.md.
+//
+// A commit only copies its record into the Queue of its database. A dispatcher moves the queued records to one destination in each
+// group of services, and each destination has one request in flight. Any record may be dropped: the service finds the gap, and closes it with a block pass.
+package forwarder
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	// maxQueuedSize bounds the bytes in all queues, and again those in all destinations.
+	maxQueuedSize = 32 << 20
+	listTimeout   = 250 * time.Millisecond
+)
+
+// Forwarder holds what the queues of one process share. Without a backup service it has no goroutine and sends nothing.
+type Forwarder struct {
+	client      *cluster.Client
+	hasServices atomic.Bool
+	queuedSize  atomic.Int64
+	// flushResumeTime, on the client's clock, ends the period after a timeout in which Queue.AwaitFlush does not wait.
+	flushResumeTime atomic.Int64
+	flushRequests   chan struct{}
+
+	mutex sync.Mutex
+	// readyQueues are those that have records.
+	readyQueues   []*Queue
+	isDispatching bool
+
+	// Only the dispatcher uses destinations, and listTime, at which a node has last listed any.
+	destinations []*destination
+	listTime     time.Time
+}
+
+// New returns the forwarder of client.
+func New(client *cluster.Client) *Forwarder {
+	return &Forwarder{client: client, flushRequests: make(chan struct{}, 1)}
+}
+
+func (f *Forwarder) isEnabled() bool { return f.client.BackupNode.Load() != 0 || f.hasServices.Load() }
+
+func (f *Forwarder) startTask(task func()) {
+	f.client.StartBackground(func() {
+		defer panics.Recover(func(err error) { f.client.Logger.Error("cannot forward records to the backup", "error", err) })
+		task()
+	})
+}
+
+func (f *Forwarder) addReadyQueue(queue *Queue) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.readyQueues = append(f.readyQueues, queue); !f.isDispatching {
+		f.isDispatching = true
+		f.startTask(f.runDispatcher)
+	}
+}
+
+func (f *Forwarder) takeReadyQueues() (queues []*Queue) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	queues, f.readyQueues = f.readyQueues, nil
+	f.isDispatching = len(queues) > 0
+	return queues
+}
+
+// runDispatcher returns after an interval without records.
+func (f *Forwarder) runDispatcher() {
+	for {
+		select {
+		case <-time.After(wire.ForwardInterval):
+		case <-f.flushRequests:
+		case <-f.client.GetContext().Done():
+			return
+		}
+		queues := f.takeReadyQueues()
+		if len(queues) == 0 {
+			return
+		}
+		if time.Since(f.listTime) >= wire.AnnouncementInterval {
+			f.updateDestinations()
+		}
+		for _, queue := range queues {
+			f.dispatchBatches(queue)
+		}
+		f.dropExcessBatches()
+		for _, d := range f.destinations {
+			d.startSending()
+		}
+	}
+}
+
+// updateDestinations keeps the known services for a while if the node fails or has none, as after its restart.
+func (f *Forwarder) updateDestinations() {
+	services := f.fetchServices()
+	if len(services) > 0 {
+		f.listTime = time.Now()
+	} else if f.client.BackupNode.Store(0); time.Since(f.listTime) < wire.AnnouncementLifetime {
+		return
+	}
+	previous := f.destinations
+	f.destinations = nil
+	for _, service := range services {
+		if index := slices.IndexFunc(previous, func(d *destination) bool { return d.tryUpdateAddress(service) }); index >= 0 {
+			f.destinations = append(f.destinations, previous[index])
+			previous = slices.Delete(previous, index, index+1)
+		} else if peer, err := transport.ParseIdentity(service.Identity); err == nil {
+			f.destinations = append(f.destinations, &destination{forwarder: f, service: service, peer: peer, address: service.Address})
+		}
+	}
+	for _, removed := range previous {
+		removed.dropBatches()
+	}
+	slices.SortStableFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.service.Group, b.service.Group) })
+	f.hasServices.Store(len(f.destinations) > 0)
+}
+
+func (f *Forwarder) fetchServices() []wire.BackupService {
+	node, view := placement.NodeID(f.client.BackupNode.Load()), f.client.GetView()
+	if node == 0 || int(node) > len(view.Nodes) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(f.client.GetContext(), listTimeout)
+	defer cancel()
+	list, err := transport.Fetch[*wire.BackupServiceList](ctx, f.client.Network, view.GetEndpoint(node), transport.ClassControl, &wire.ListBackupServices{})
+	if err != nil {
+		return nil
+	}
+	return list.Services
+}
+
+// dispatchBatches gives the records of queue to the member of each group that has the highest rank.
+func (f *Forwarder) dispatchBatches(queue *Queue) {
+	batches := queue.takeBatches()
+	var chosen *destination
+	var chosenRank uint64
+	for index, d := range f.destinations {
+		if rank := wire.RankBackupMember(queue.name, d.service.Member); d.acceptsName(queue.name) && (chosen == nil || rank > chosenRank) {
+			chosen, chosenRank = d, rank
+		}
+		if chosen != nil && (index+1 == len(f.destinations) || f.destinations[index+1].service.Group != d.service.Group) {
+			chosen.addBatches(batches)
+			chosen = nil
+		}
+	}
+	releaseBatches(batches)
+}
+
+// dropExcessBatches empties the fullest destinations, so that a slow service causes no gap in the logs of the others.
+func (f *Forwarder) dropExcessBatches() {
+	for {
+		totalSize := 0
+		for _, d := range f.destinations {
+			totalSize += d.getSize()
+		}
+		if totalSize <= maxQueuedSize {
+			return
+		}
+		slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }).dropBatches()
+	}
+}

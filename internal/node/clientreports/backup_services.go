@@ -1,0 +1,78 @@
+package clientreports
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	maxServiceCount = 1024
+	// maxServiceCountPerIdentity keeps the holder of one certificate from filling the table.
+	maxServiceCountPerIdentity = 256
+)
+
+// BackupServices holds the latest announcements of the backup services. Each now is on one monotonic clock that is not negative.
+// The zero value is empty. It is safe for concurrent use.
+type BackupServices struct {
+	lastExpiry atomic.Int64
+
+	mutex         sync.Mutex
+	announcements []announcement
+}
+
+type announcement struct {
+	wire.BackupService
+	expiry time.Duration
+}
+
+// HasService takes no lock.
+func (b *BackupServices) HasService(now time.Duration) bool { return int64(now) < b.lastExpiry.Load() }
+
+// AddService replaces the previous announcement of that member by peer.
+func (b *BackupServices) AddService(peer *transport.Peer, service wire.BackupService, now time.Duration) error {
+	if size := max(len(service.Group), len(service.Member), len(service.NamePrefix), len(service.Address)); size > wire.MaxNameSize {
+		return fmt.Errorf("%w: a field of the backup service has %d bytes, expected at most %d", wire.StatusInvalid, size, wire.MaxNameSize)
+	}
+	// Otherwise a tenant could join the operator's group, and divert the records of its databases from that backup.
+	if !peer.CanAccess(service.Group) {
+		return fmt.Errorf("%w: the certificate allows %s, not the backup group %q", wire.StatusDenied, peer.DescribeAccess(), service.Group)
+	}
+	service.Identity = peer.GetURI().String()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.announcements = slices.DeleteFunc(b.announcements, func(a announcement) bool {
+		return a.expiry <= now || a.Identity == service.Identity && a.Group == service.Group && a.Member == service.Member
+	})
+	identityCount := 0
+	for _, known := range b.announcements {
+		if known.Identity == service.Identity {
+			identityCount++
+		}
+	}
+	if len(b.announcements) >= maxServiceCount || identityCount >= maxServiceCountPerIdentity {
+		return fmt.Errorf("%w: a node lists at most %d backup services, and %d for one certificate", wire.StatusOverloaded, maxServiceCount, maxServiceCountPerIdentity)
+	}
+	b.announcements = append(b.announcements, announcement{service, now + wire.AnnouncementLifetime})
+	b.lastExpiry.Store(int64(now + wire.AnnouncementLifetime))
+	return nil
+}
+
+// ListServices returns those whose announcements have not expired, except those of other tenants.
+func (b *BackupServices) ListServices(peer *transport.Peer, now time.Duration) *wire.BackupServiceList {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	list := &wire.BackupServiceList{}
+	for _, known := range b.announcements {
+		if now < known.expiry && (strings.HasPrefix(peer.NamePrefix, known.NamePrefix) || peer.CanAccess(known.NamePrefix)) {
+			list.Services = append(list.Services, known.BackupService)
+		}
+	}
+	return list
+}

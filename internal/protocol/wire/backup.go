@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+)
+
+const (
+	// AnnouncementInterval is the time between two AnnounceBackup requests of a service to one node.
+	AnnouncementInterval = time.Second
+	// AnnouncementLifetime is the time for which a node lists a service. It covers the restart of one.
+	AnnouncementLifetime = 5 * time.Second
+	// ForwardInterval is the longest time for which an owner gathers records before it sends them.
+	ForwardInterval = 100 * time.Millisecond
+)
+
+// BackupService describes a process that receives ForwardRecords.
+type BackupService struct {
+	// Group is common to the services that divide the databases whose names start with NamePrefix. Member is unique within it.
+	Group, Member, NamePrefix string
+	Address                   string
+	// Identity is the URI of the service's certificate. The node sets it.
+	Identity string
+}
+
+// CodeFields implements codec.Value.
+func (s *BackupService) CodeFields(c *codec.Codec) {
+	for _, field := range []*string{&s.Group, &s.Member, &s.NamePrefix, &s.Address, &s.Identity} {
+		codec.CodeString(c, field)
+	}
+}
+
+// RankBackupMember is a rendezvous hash: a database belongs to the member of a group with the highest rank for its name.
+func RankBackupMember(name, member string) uint64 {
+	return xxh3.HashStringSeed(member, xxh3.HashString(name))
+}
+
+// AnnounceBackup makes a node list Service for AnnouncementLifetime. The reply has no body.
+type AnnounceBackup struct{ Service BackupService }
+
+// CodeFields implements codec.Value.
+func (r *AnnounceBackup) CodeFields(c *codec.Codec) { r.Service.CodeFields(c) }
+
+// GetType implements Message.
+func (*AnnounceBackup) GetType() Type { return 180 }
+
+// ListBackupServices asks a node that has set Reply.HasBackupService for a BackupServiceList.
+type ListBackupServices struct{}
+
+// CodeFields implements codec.Value.
+func (*ListBackupServices) CodeFields(*codec.Codec) {}
+
+// GetType implements Message.
+func (*ListBackupServices) GetType() Type { return 181 }
+
+// BackupServiceList answers ListBackupServices.
+type BackupServiceList struct{ Services []BackupService }
+
+// CodeFields implements codec.Value.
+func (l *BackupServiceList) CodeFields(c *codec.Codec) { codec.CodeValues(c, &l.Services) }
+
+// GetType implements Message.
+func (*BackupServiceList) GetType() Type { return 182 }
+
+// TimedRecord is a committed record.
+type TimedRecord struct {
+	Record
+	// Time, in microseconds, is when the owner knew that the record was committed. The container defines the origin.
+	Time int64
+	// IsLate says that the owner has learned this in a recovery, so the commit can be much earlier than Time.
+	IsLate bool
+}
+
+// CodeFields implements codec.Value.
+func (r *TimedRecord) CodeFields(c *codec.Codec) {
+	r.Record.CodeFields(c)
+	codec.CodeInteger(c, &r.Time)
+	codec.CodeBool(c, &r.IsLate)
+}
+
+// timedRecordOverhead exceeds the size of a TimedRecord without its payload, both encoded and in memory.
+const timedRecordOverhead = 96
+
+// EstimateSize returns an upper bound of the record's size in bytes.
+func (r *TimedRecord) EstimateSize() int { return timedRecordOverhead + len(r.Payload) }
+
+// IsSelfContained reports whether r and the content of an existing database before it determine the content after it.
+func (r *Record) IsSelfContained() bool {
+	kind := GetRecordKind(r.Payload)
+	return r.Exists && (kind == RecordDeltas || kind == RecordEmpty)
+}
+
+// ForwardedLog has records of one database, for which IsSelfContained holds.
+type ForwardedLog struct {
+	Name string
+	// TimelineID is that of the owner's history at the first record.
+	TimelineID uint64
+	Records    []TimedRecord
+}
+
+// CodeFields implements codec.Value.
+func (l *ForwardedLog) CodeFields(c *codec.Codec) {
+	codec.CodeString(c, &l.Name)
+	codec.CodeFixed64(c, &l.TimelineID)
+	codec.CodeValues(c, &l.Records)
+}
+
+// ForwardRecords gives committed records to a backup service. The reply has no body, and its Clock.Time counts from the Unix epoch.
+type ForwardRecords struct {
+	// SendTime, like the times of the records, is in microseconds on the sender's clock, which has any origin.
+	SendTime int64
+	// MaxServiceTime is an upper bound of the service's clock at SendTime, in microseconds since the Unix epoch, or 0.
+	// It keeps the times of the records accurate if the service is slow to read the request.
+	MaxServiceTime int64
+	Logs           []ForwardedLog
+}
+
+// CodeFields implements codec.Value.
+func (r *ForwardRecords) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &r.SendTime)
+	codec.CodeInteger(c, &r.MaxServiceTime)
+	codec.CodeValues(c, &r.Logs)
+}
+
+// GetType implements Message.
+func (*ForwardRecords) GetType() Type { return 183 }
+
+func init() {
+	registerMessage[AnnounceBackup]()
+	registerMessage[ListBackupServices]()
+	registerMessage[BackupServiceList]()
+	registerMessage[ForwardRecords]()
+}
