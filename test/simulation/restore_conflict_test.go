@@ -46,17 +46,23 @@ func (s *scenario) requireRestoredMap() {
 	time.Sleep(20 * time.Second)
 }
 
+// collectStatusFrom is `picket status` with a configuration that lists the member seed.
+func (s *scenario) collectStatusFrom(seed rune) *status.Cluster {
+	client := &config.Client{Nodes: []string{s.getMember(seed).name}}
+	for _, endpoint := range s.monitors.endpoints {
+		client.Monitors = append(client.Monitors, endpoint.Address)
+	}
+	current, err := status.Collect(s.ctx, s.auditor, client)
+	s.requireSuccess("collect the status", err)
+	return current
+}
+
 // Before its first heartbeat, a restored leader looks like a deposed one, whose nodes must not be emptied.
 func TestStatusNamesOnlyConflictsThatTheLeaderHasConfirmed(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		requireObsoleteLeader := func(conflictCount int) {
 			time.Sleep(10 * time.Second)
-			client := &config.Client{Nodes: []string{s.getMember('B').name}}
-			for _, endpoint := range s.monitors.endpoints {
-				client.Monitors = append(client.Monitors, endpoint.Address)
-			}
-			current, err := status.Collect(s.ctx, s.auditor, client)
-			s.requireSuccess("collect the status", err)
+			current := s.collectStatusFrom('B')
 			leader := current.Monitors[slices.IndexFunc(current.Monitors, func(row status.Monitor) bool { return row.IsLeader })]
 			s.requireEqual("the map is obsolete", leader.IsMapObsolete, true)
 			s.requireEqual("conflicting nodes", len(leader.ConflictingNodes), conflictCount)
@@ -72,5 +78,17 @@ func TestStatusNamesOnlyConflictsThatTheLeaderHasConfirmed(t *testing.T) {
 		requireObsoleteLeader(0)
 		unblock()
 		requireObsoleteLeader(s.NodeCount)
+	})
+}
+
+// The lost history has the higher map version.
+func TestStatusDescribesTheHistoryOfMostNodes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		resume := s.restoreServersWhilePaused('A', "BCDE", 12)
+		resume()
+		s.requireConflict(s.getMember('A'))
+		current := s.collectStatusFrom('A')
+		s.requireEqual("health", current.Health, status.Degraded)
+		s.requireEqual("map version", current.MapVersion, s.monitors.getMap().Version)
 	})
 }

@@ -45,6 +45,10 @@ func Collect(ctx context.Context, network transport.Network, client *config.Clie
 	}
 	m = collector.advanceMap(ctx, m)
 	for index, monitor := range monitors {
+		// The map versions of two histories are not comparable. Clients use the history of most nodes.
+		if conflictCount := len(monitor.ConflictingNodes); conflictCount > 0 && 2*conflictCount < len(collector.reports) {
+			m = collector.excludeNodes(ctx, m, monitor.ConflictingNodes)
+		}
 		if monitor.IsLeader && monitor.MapVersion < m.Version {
 			// It may have answered before it published m. If it is still behind, it is deposed, or has lost data and has had no heartbeat since.
 			monitor = collector.queryMonitor(ctx, monitorEndpoints[index])
@@ -73,18 +77,38 @@ func CollectActivity(ctx context.Context, network transport.Network, client *con
 	return Evaluate(collector.advanceMap(ctx, m), collector.reports, nil), ctx.Err()
 }
 
-// advanceMap returns the newest map that a server has named, and updates the reports to match. It returns m if that fails.
+// advanceMap replaces m with the newest map that a server has named.
 func (c *collector) advanceMap(ctx context.Context, m *placement.Map) *placement.Map {
 	if c.newestVersion <= m.Version {
 		return m
 	}
-	newest, err := fetchMap(ctx, c.network, []transport.Endpoint{c.newestEndpoint})
+	return c.replaceMap(ctx, m, c.newestEndpoint)
+}
+
+// excludeNodes returns the map of a node that excludedNodes lacks, and deletes their reports.
+func (c *collector) excludeNodes(ctx context.Context, m *placement.Map, excludedNodes []placement.NodeID) *placement.Map {
+	var sources []transport.Endpoint
+	for _, node := range m.Nodes {
+		if node.Address != "" && !slices.Contains(excludedNodes, node.ID) {
+			sources = append(sources, transport.GetNodeEndpoint(&node))
+		}
+	}
+	m = c.replaceMap(ctx, m, sources...)
+	for _, node := range excludedNodes {
+		delete(c.reports, node)
+	}
+	return m
+}
+
+// replaceMap returns the map of one of sources, and updates the reports to match. It returns m if that fails.
+func (c *collector) replaceMap(ctx context.Context, m *placement.Map, sources ...transport.Endpoint) *placement.Map {
+	next, err := fetchMap(ctx, c.network, sources)
 	if err != nil {
 		return m
 	}
 	// Silent nodes may have delayed this by requestTimeout. In reports of that age, several new members of a group would not vote.
-	c.queryNodes(ctx, c.listOutdatedNodes(m, newest))
-	return newest
+	c.queryNodes(ctx, c.listOutdatedNodes(m, next))
+	return next
 }
 
 // fetchMap returns the first map that one of endpoints sends.
