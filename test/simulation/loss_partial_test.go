@@ -7,11 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func isShardFile(path string) bool {
@@ -64,5 +66,27 @@ func TestPartOfADirectoryFromBeforeALossIsRefused(t *testing.T) {
 		holder.replaceDisk(currentDisk)
 		s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
 		s.waitForHealth(status.Healthy)
+	})
+}
+
+// The operator omits accept-old-disk, so the lost and the current history have one recovery ID.
+func TestKnownBugShardsOfALostHistoryAreAccepted(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		holder, restoreServers := s.getMember('A'), s.copyServers(memberLetters)
+		s.databases = nil
+		s.commitInNewProcess(lostValues)
+		time.Sleep(witnessDelay)
+		lostDisk, _ := holder.snapshotDisk()
+		restoreServers()
+		s.commitInNewProcess("N")
+		s.requireSuccess("value before the partial restore", s.checkValueOnA())
+
+		holder.cutPower()
+		mixedDisk, _ := holder.snapshotDisk()
+		s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile("^shards/").MatchString)
+		holder.replaceDisk(mixedDisk)
+		s.countRefusedStarts(holder)
+		knownbug.ExpectFailure(t, "a node accepts the shards of a lost history", s.checkValueOnA())
 	})
 }

@@ -66,7 +66,7 @@ var statusDescriptions = [...]string{
 	StatusStaleReading:    "clock reading of the request is too old",
 	StatusPinLost:         "pin has expired or was lost",
 	StatusLostHistory:     "the cluster was restored without this node",
-	StatusAborted:         "recovery was aborted",
+	StatusAborted:         "recovery was interrupted",
 }
 
 func (s Status) Error() string {
