@@ -2,6 +2,7 @@ package sqlite_test
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -15,7 +16,7 @@ import (
 // Each connection starts its next transaction at once. With SQLite's busy handler alone, the one that has just committed wins almost every time.
 func TestLockQueueSharesCommitsEvenly(t *testing.T) {
 	t.Parallel()
-	const connectionCount, commitCount = 4, 400
+	const connectionCount, minCommitCount, maxCommitCount, minStateCount = 4, 400, 8000, 51
 	cluster := startCluster(t)
 	runForEach(t, journalModes, func(t *testing.T, journalMode string) {
 		pool := openPool(t, cluster, journalMode+"?_busy_timeout=60000&_journal_mode="+journalMode)
@@ -26,24 +27,34 @@ func TestLockQueueSharesCommitsEvenly(t *testing.T) {
 		for writerIndex := range connectionCount {
 			writer := takeConnection(t, pool)
 			writers.Go(func() (err error) {
-				for err == nil && startedCount.Add(1) <= commitCount {
+				for err == nil && startedCount.Add(1) <= maxCommitCount {
 					_, err = writer.ExecContext(context.Background(), "INSERT INTO item(value) VALUES (?)", writerIndex)
 				}
-				startedCount.Store(commitCount)
+				startedCount.Store(maxCommitCount)
 				return err
 			})
 		}
 		observer.executeStatements("COMMIT")
-		observedCounts := map[string]bool{}
-		for startedCount.Load() < commitCount {
-			observedCounts[observer.executeStatements(countItems)] = true
+		queryInteger := func(query string) int {
+			value, err := strconv.Atoi(observer.executeStatements(query))
+			require.NoError(t, err)
+			return value
 		}
+		// Each element is the number of commits between two states that the reader has seen.
+		var intervals []int
+		for previousCount := 0; (previousCount < minCommitCount || len(intervals) < minStateCount) && startedCount.Load() < maxCommitCount; {
+			if count := queryInteger(countItems); count > previousCount {
+				intervals, previousCount = append(intervals, count-previousCount), count
+			}
+		}
+		startedCount.Store(maxCommitCount)
 		require.NoError(t, writers.Wait())
-		changeCount, err := strconv.Atoi(observer.executeStatements("SELECT count(*) FROM item a JOIN item b ON b.id = a.id + 1 AND b.value <> a.value"))
-		require.NoError(t, err)
-		t.Logf("the writer has changed %d times, and the reader has seen %d states", changeCount, len(observedCounts))
-		require.Greater(t, changeCount, commitCount/4)
-		require.Greater(t, len(observedCounts), commitCount/8)
+		changeCount := queryInteger("SELECT count(*) FROM item a JOIN item b ON b.id = a.id + 1 AND b.value <> a.value")
+		require.Greater(t, changeCount, queryInteger(countItems)/4)
+		require.GreaterOrEqual(t, len(intervals), minStateCount)
+		// The kernel can preempt the reader outside the queue, so a few intervals may be long.
+		slices.Sort(intervals)
+		require.Less(t, intervals[len(intervals)*3/4], 2*connectionCount)
 	})
 }
 
