@@ -27,13 +27,15 @@ test: build test-unit test-simulation test-cluster test-interfaces
 list_unit_tests = $$(go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v '^[^ ]*/picket/test/' | grep $(1) | cut -d' ' -f1)
 
 # Go 1.26 gives the timers of a synctest bubble one race detector context, and crashes if two threads run them at once.
+ISOLATED_TEST = $(GO_TEST) -p 2 -exec '"$(CURDIR)/test/run_isolated.sh"'
+
 test-unit:
 	$(GO_TEST) $(call list_unit_tests,-v testing/synctest)
-	$(GO_TEST) $(if $(findstring -race,$(TEST_FLAGS)),-cpu 1) $(call list_unit_tests,testing/synctest)
+	$(if $(findstring -race,$(TEST_FLAGS)),$(ISOLATED_TEST) -cpu 1,$(GO_TEST)) $(call list_unit_tests,testing/synctest)
 	$(GO_TEST) -tags nolinkname ./internal/platform/blocking
 
 test-simulation:
-	test/simulation/run.sh $(TEST_FLAGS)
+	$(ISOLATED_TEST) ./test/simulation
 	$(GO_TEST) $$(go list ./test/simulation/... | grep /simulation/)
 
 CLUSTER_TEST = $(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM)
