@@ -86,6 +86,15 @@ func (c *cluster) setMemoryBudget(sizeMiB int) error {
 	return setConfigField(c.getClientConfigPath(), "memory_budget_mib", sizeMiB)
 }
 
+// setDiskCache does nothing for 0.
+func (c *cluster) setDiskCache(sizeMiB int) error {
+	if sizeMiB == 0 {
+		return nil
+	}
+	path := c.getClientConfigPath()
+	return errors.Join(setConfigField(path, "cache_directory", "client-cache"), setConfigField(path, "cache_size_mib", sizeMiB))
+}
+
 // setConfigField adds no other field, which another release might reject.
 func setConfigField(path, name string, value any) error {
 	var fields map[string]any

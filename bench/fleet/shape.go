@@ -57,12 +57,14 @@ type shapeFlags struct {
 	usesDriver      bool
 	usesAgent       bool
 	memoryBudgetMiB int
+	cacheSizeMiB    int
 }
 
 func addShapeFlags(command *cobra.Command) *shapeFlags {
 	flags := command.Flags()
 	f := &shapeFlags{Flags: bench.AddFlags(flags), command: command, build: addBuildFlag(flags), nodeMemory: addNodeMemoryFlags(flags)}
 	flags.IntVar(&f.memoryBudgetMiB, "memory-budget-mib", 0, "memory_budget_mib of each client process (default Picket's)")
+	flags.IntVar(&f.cacheSizeMiB, "cache-size-mib", 0, "cache_size_mib of each client process, whose disk cache is beside the cluster's files (default none)")
 	f.IsPoisson, flags.Lookup("poisson").DefValue = true, "true"
 	f.Prefix, f.Keeps, f.EndsOnTime = "shape", true, true
 	_ = flags.MarkHidden("prefix") // The flag exists.
@@ -105,7 +107,7 @@ func (f *shapeFlags) newRunner(ctx context.Context, phases []bench.Options, c *c
 		Phases:           phases,
 		NewWorkerCommand: func() *exec.Cmd { return f.newClientCommand(ctx) },
 		ReportProgress:   func(step string) { f.command.PrintErrf("%5.1f s: %s\n", time.Since(c.creationTime).Seconds(), step) },
-	}, c.setMemoryBudget(f.memoryBudgetMiB)
+	}, errors.Join(c.setMemoryBudget(f.memoryBudgetMiB), c.setDiskCache(f.cacheSizeMiB))
 }
 
 func newWorkerCommand() *cobra.Command {

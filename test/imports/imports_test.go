@@ -19,8 +19,8 @@ var layers = [][]string{
 	{"protocol/servertiming", "platform/disk", "platform/dutycycle", "protocol/placement", "admin/sqlitefile", "backup/bucket"},
 	{"protocol/delta", "platform/disk/memdisk", "client/blockcache", "client/blockset", "client/btree", "client/pagestore", "protocol/wire", "node/wal"},
 	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},
-	{"node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
-	{"protocol/commitlog", "platform/config", "node/diskhistory", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
+	{"client/diskcache", "node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
+	{"client/diskcache/diskcachetest", "protocol/commitlog", "platform/config", "node/diskhistory", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
 	{"client/activity", "client/forwarder", "client/lease", "monitor/audit", "monitor/recovery", "node/repair"},
 	{"client/logreader", "client/readahead", "client/shardclient"},
 	{"client/logwriter"},
@@ -62,12 +62,12 @@ func TestPackagesImportOnlyLowerLayers(t *testing.T) {
 
 func TestProgramsOmitForbiddenPackages(t *testing.T) {
 	testPackages := []string{
-		"testing", modulePath + "/test",
+		"testing", modulePath + "/test", internalPrefix + "client/diskcache/diskcachetest",
 		internalPrefix + "platform/disk/memdisk", internalPrefix + "monitor/monitortest", internalPrefix + "node/shardstore/shardtest",
 	}
 	serverPackages := []string{
 		"go.etcd.io", "google.golang.org/grpc", "github.com/prometheus", "net/http", "github.com/minio", "github.com/klauspost/compress/zstd",
-		internalPrefix + "platform/disk", internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "admin", internalPrefix + "backup",
+		internalPrefix + "monitor", internalPrefix + "node", internalPrefix + "admin", internalPrefix + "backup",
 	}
 	for program, forbiddenPaths := range map[string][]string{
 		modulePath: slices.Concat(testPackages, serverPackages),

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache/diskcachetest"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -53,7 +55,12 @@ func (c *cluster) startClient(name string, limits volume.Limits, random generato
 		quorumClient := quorum.NewClient(options)
 		defer quorumClient.Close()
 		started.process, started.quorumClient = p, quorumClient
-		started.manager = volume.NewManager(quorumClient, volume.Options{Limits: limits, TemporaryDirectory: c.spillDirectory, Logger: options.Logger})
+		volumeOptions := volume.Options{Limits: limits, TemporaryDirectory: c.spillDirectory, Logger: options.Logger}
+		if c.HasDiskCaches {
+			volumeOptions.DiskCache = diskcachetest.NewCache(p.ctx, diskcache.MinSize<<random.IntN(7), diskcachetest.DrawFaults(random.Uint64(), drawElement(random, 0, 0.01, 0.1)))
+			defer func() { c.addCount("disk cache hits", volumeOptions.DiskCache.GetStatus().HitCount) }()
+		}
+		started.manager = volume.NewManager(quorumClient, volumeOptions)
 		defer started.manager.Close()
 		close(isStarted)
 		run(started)

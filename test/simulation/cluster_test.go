@@ -61,6 +61,8 @@ type settings struct {
 	ZoneCount int
 	// HasPurges adds databases that are often deleted, and then stay unused for about as long as their purge takes.
 	HasPurges bool
+	// HasDiskCaches gives each client a disk cache on a faulty disk.
+	HasDiskCaches bool
 	// HasIncidents replaces the checks that assume one history with those of lossModel.
 	HasIncidents bool
 }

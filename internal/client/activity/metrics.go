@@ -5,7 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/latency"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -31,6 +33,16 @@ type Metrics struct {
 	totals                       Totals
 	backlogBytes                 uint64
 	databaseCount, slowNodeCount int
+	diskCache                    diskcache.Status
+}
+
+// AddDiskCache adds the counters of one disk cache.
+func (m *Metrics) AddDiskCache(status diskcache.Status) {
+	m.diskCache.HitCount += status.HitCount
+	m.diskCache.WrittenCount += status.WrittenCount
+	m.diskCache.DroppedCount += status.DroppedCount
+	m.diskCache.ErrorCount += status.ErrorCount
+	m.diskCache.TimeoutCount += status.TimeoutCount
 }
 
 // FormatText returns the Prometheus text format 0.0.4. The Prometheus library would add net/http and Protocol Buffers to every application.
@@ -43,6 +55,11 @@ func (m *Metrics) FormatText() string {
 		}
 		text.addMetric(definition.name, "counter", definition.help, value)
 	}
+	text.addMetric("disk_cache_read_bytes_total", "counter", "Bytes that the disk cache served, read-ahead included.", m.diskCache.HitCount*placement.BlockSize)
+	text.addMetric("disk_cache_written_bytes_total", "counter", "Bytes written to the disk cache.", m.diskCache.WrittenCount*placement.BlockSize)
+	text.addMetric("disk_cache_dropped_bytes_total", "counter", "Bytes that the disk cache omitted because its write buffer was full.", m.diskCache.DroppedCount*placement.BlockSize)
+	text.addMetric("disk_cache_errors_total", "counter", "Failed I/O and wrong checksums in the disk cache.", m.diskCache.ErrorCount)
+	text.addMetric("disk_cache_timeouts_total", "counter", "Reads of the disk cache that timed out.", m.diskCache.TimeoutCount)
 	text.addMetric("open_databases", "gauge", "Databases that the process owns.", m.databaseCount)
 	text.addMetric("backlog_bytes", "gauge", "Committed bytes that no checkpoint has written to stripes yet.", m.backlogBytes)
 	text.addMetric("slow_nodes", "gauge", "Nodes that the process finds slow.", m.slowNodeCount)

@@ -94,6 +94,7 @@ func mapCache(size, maxSize int64, createRegion func(size int) (sharedmemory.Reg
 			sharedBucketCount: &memory.index.versions[index][1],
 			entries:           memory.entries[index*entryCount:][:1:entryCount],
 			priorities:        memory.priorities[index*entryCount:][:entryCount],
+			lowerTier:         emptyTier{},
 		}
 		cache.partitions[index].publishBucketCount()
 	}
@@ -157,6 +158,9 @@ func (c *Cache) Update(key Key, modify func(content []byte)) (isFound bool) {
 func (c *Cache) accessBlock(key Key, isChange bool, visit func(content []byte), recordAccess func(*partition, int32)) (isFound bool) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
+	if isChange {
+		p.lowerTier.RemoveBlock(key)
+	}
 	slot := *p.findLink(key)
 	if slot == noSlot {
 		return false
@@ -181,6 +185,18 @@ func (c *Cache) Contains(key Key) bool {
 func (c *Cache) Put(key Key, content []byte, priority Priority) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
+	p.lowerTier.RemoveBlock(key)
+	c.putLocked(p, key, content, priority)
+}
+
+// PutUnchanged is Put for a block that has only been read. The LowerTier keeps its copy.
+func (c *Cache) PutUnchanged(key Key, content []byte, priority Priority) {
+	p := c.lockPartition(key)
+	defer p.mutex.Unlock()
+	c.putLocked(p, key, content, priority)
+}
+
+func (c *Cache) putLocked(p *partition, key Key, content []byte, priority Priority) {
 	if p.capacity == 0 {
 		return
 	}
@@ -215,6 +231,7 @@ func (c *Cache) WaitForMemory(blockCount int) {
 func (c *Cache) Remove(key Key) {
 	p := c.lockPartition(key)
 	defer p.mutex.Unlock()
+	p.lowerTier.RemoveBlock(key)
 	if slot := *p.findLink(key); slot != noSlot {
 		p.beginChange()
 		defer p.endChange()

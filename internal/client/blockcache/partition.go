@@ -25,6 +25,7 @@ type partition struct {
 	// entries and priorities are indexed by slot.
 	entries    []entry
 	priorities []Priority
+	lowerTier  LowerTier
 	policy
 	_ cpu.CacheLinePad
 }

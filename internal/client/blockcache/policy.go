@@ -107,6 +107,7 @@ func (p *partition) evictBlock() int32 {
 		case candidate.isRemoved:
 			return slot
 		case priority <= UsedOnce:
+			p.lowerTier.StoreBlock(candidate.key, p.getContent(slot))
 			p.addGhost(candidate.key, source)
 			p.unlinkSlot(slot)
 			return slot

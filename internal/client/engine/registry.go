@@ -209,8 +209,15 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 	if err != nil {
 		return nil, err
 	}
+	options := volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, SharesCache: host.IsAgent, Logger: logger, TemporaryDirectory: host.GetVariable("TMPDIR")}
+	if clientConfig.CacheDirectory != "" {
+		if options.DiskCache, err = createDiskCache(clientConfig); err != nil {
+			client.Close()
+			return nil, err
+		}
+	}
 	r.memoryBudget.Add(budget)
-	return volume.NewManager(client, volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, SharesCache: host.IsAgent, Logger: logger, TemporaryDirectory: host.GetVariable("TMPDIR")}), nil
+	return volume.NewManager(client, options), nil
 }
 
 // addReference also clears options.RequestsHandover for a database that the process has lost.

@@ -6,7 +6,12 @@ import (
 )
 
 // AddMetrics adds the measurements of the manager's volumes, closed ones included, to metrics.
-func (m *Manager) AddMetrics(metrics *activity.Metrics) { m.client.GetTracker().AddMetrics(metrics) }
+func (m *Manager) AddMetrics(metrics *activity.Metrics) {
+	m.client.GetTracker().AddMetrics(metrics)
+	if m.diskCache != nil {
+		metrics.AddDiskCache(m.diskCache.GetStatus())
+	}
+}
 
 func (v *Volume) readSample() activity.Sample {
 	status := v.GetStatus()

@@ -28,9 +28,11 @@ type AsyncFetch struct {
 	read   shardclient.AsyncRead
 	wait   activity.Wait
 	waiter FetchWaiter
+	// finishDiskRead saves each fetch an allocation.
+	finishDiskRead func()
 }
 
-// StartFetch tries to bring the uncached size bytes at offset into the cache with one request, and never blocks.
+// StartFetch tries to bring the uncached size bytes at offset into the cache with one request or from the disk cache, and never blocks.
 // If it returns true, it calls waiter exactly once, possibly before it returns. That promises nothing:
 // the waiter looks in the cache, and uses ReadAt if that fails.
 func (v *Volume) StartFetch(pending *AsyncFetch, offset int64, size int, waiter FetchWaiter, batch *transport.SendBatch) (isStarted bool) {
@@ -43,6 +45,7 @@ func (v *Volume) StartFetch(pending *AsyncFetch, offset int64, size int, waiter 
 	blocks := blockset.Set{Range: r.readAhead.RecordMiss(missed)}
 	if pending.read.Receive == nil {
 		pending.read.Receive, pending.scratch = pending.receiveBlocks, make([]byte, blockSize)
+		pending.finishDiskRead = func() { pending.receiveBlocks(nil) }
 	}
 	// A large commit of another connection holds the mutex for long, and the caller serves all databases.
 	if !v.state.mutex.TryLock() {
@@ -50,7 +53,10 @@ func (v *Volume) StartFetch(pending *AsyncFetch, offset int64, size int, waiter 
 	}
 	pending.reader, pending.blocks, pending.missed, pending.mode, pending.waiter = r, blocks, missed, fetchToCache, waiter
 	needsReplica := pending.readMemtableAndUnlock()
-	if pending.wait = v.meter.StartRead(); needsReplica && starter.StartRead(pending.buildRead(pending.getPendingBlocks(), pending.getShardVersion()), &pending.read, batch) {
+	if pending.wait = v.meter.StartRead(); needsReplica && pending.diskRead != nil && pending.diskRead.Start(pending.finishDiskRead) {
+		return true
+	}
+	if pending.releaseDiskRead(); needsReplica && starter.StartRead(pending.buildRead(pending.getPendingBlocks(), pending.getShardVersion()), &pending.read, batch) {
 		return true
 	}
 	pending.receiveBlocks(nil)
@@ -66,8 +72,10 @@ func (f *AsyncFetch) readMemtableAndUnlock() (needsReplica bool) {
 	}
 	if len(f.pending) == 0 {
 		f.reader.counters.cacheMisses.Add(uint64(f.missed.GetCount()))
+		return false
 	}
-	return len(f.pending) > 0
+	f.findOnDiskLocked()
+	return true
 }
 
 // receiveBlocks ends the fetch. reply is nil if there is none.
@@ -92,10 +100,18 @@ func (f *AsyncFetch) finishAndUnlock(reply *wire.BlockRange) {
 	defer f.waiter.FinishFetch()
 	defer panics.Recover(func(err error) { r.manager.logger.Error("fetch failed", "database", r.name, "error", err) })
 	defer r.state.mutex.Unlock()
-	if reply != nil && f.completeBlocks(f.getPendingBlocks(), reply) == nil {
+	isComplete := false
+	if f.diskRead != nil {
+		f.completeDiskBlocks()
+		f.releaseDiskRead()
+		isComplete = len(f.pending) == 0
+	} else if reply != nil && f.completeBlocks(f.getPendingBlocks(), reply) == nil {
+		r.counters.countFetch(len(reply.Checksums))
+		isComplete = true
+	}
+	if isComplete {
 		f.wait.FinishFetch()
 		r.counters.cacheMisses.Add(uint64(f.missed.GetCount()))
-		r.counters.countFetch(len(reply.Checksums))
 	} else {
 		f.wait.FinishWait() // ReadAt counts the miss.
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -34,8 +35,10 @@ func (r *reader) fetchBlocks(blocks blockset.Set, missed blockset.Range, mode fe
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
 		attempt := fetch{reader: r, blocks: blocks, snapshot: r.state.memtable.takeSnapshot(blocks, nil), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
+		attempt.findOnDiskLocked()
 		r.state.mutex.Unlock()
 		err := attempt.readBlocks()
+		attempt.releaseDiskRead()
 		r.state.mutex.Lock()
 		r.state.memtable.releaseSnapshot()
 		r.state.mutex.Unlock()
@@ -56,6 +59,8 @@ type fetch struct {
 	scratch []byte
 	// pending lists, in ascending order, the blocks that need a replica's copy.
 	pending []pendingBlock
+	// diskRead is nil unless the disk cache has the blocks.
+	diskRead *diskcache.Read
 	// hasChunkError is set if a chunk could not be loaded.
 	hasChunkError bool
 }
@@ -68,6 +73,11 @@ type pendingBlock struct {
 func (f *fetch) readBlocks() error {
 	if err := f.readMemtable(); err != nil || len(f.pending) == 0 {
 		return err
+	}
+	if f.diskRead != nil {
+		if f.readDisk(); len(f.pending) == 0 {
+			return nil
+		}
 	}
 	return f.readReplicas(f.reader.ctx, f.getShardVersion())
 }
@@ -182,16 +192,19 @@ func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint6
 	if delta.ComputeChecksum(r.checksumSeed, block.index, content) != checksum {
 		return false
 	}
-	if f.mode == fetchToCache {
-		f.cacheBlockLocked(block.index, content, blockcache.Missed)
-		return true
-	}
-	if f.receive(block.index, content); f.mode != fetchUncached {
-		r.state.mutex.Lock()
-		defer r.state.mutex.Unlock()
-		f.cacheBlockLocked(block.index, content, blockcache.UsedOnce)
-	}
+	f.deliverBlock(block.index, content)
 	return true
+}
+
+// deliverBlock takes the content that block has at f.head.
+func (f *fetch) deliverBlock(block uint64, content []byte) {
+	if f.mode == fetchToCache {
+		f.cacheBlockLocked(block, content, blockcache.Missed)
+	} else if f.receive(block, content); f.mode != fetchUncached {
+		f.reader.state.mutex.Lock()
+		defer f.reader.state.mutex.Unlock()
+		f.cacheBlockLocked(block, content, blockcache.UsedOnce)
+	}
 }
 
 // cacheBlockLocked gives priority to a block in f.missed. It omits a block that a commit has changed since the snapshot.
@@ -203,7 +216,7 @@ func (f *fetch) cacheBlockLocked(block uint64, content []byte, priority blockcac
 		if block < f.missed.First || block >= f.missed.End {
 			priority = blockcache.Prefetched
 		}
-		r.state.cache.Put(r.state.getKey(block), content, priority)
+		r.state.cache.PutUnchanged(r.state.getKey(block), content, priority)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/readahead"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -34,6 +35,8 @@ type Options struct {
 	MaxCacheSize int64
 	// SharesCache lets other processes map the cache.
 	SharesCache bool
+	// DiskCache, unless it is nil, receives the blocks that the cache evicts. Close closes it.
+	DiskCache *diskcache.Cache
 	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
 	Limits Limits
 	// TemporaryDirectory receives the unlinked spill files of large transactions.
@@ -51,6 +54,7 @@ type Manager struct {
 	startTime          time.Time
 
 	getCache        func() (*blockcache.Cache, error)
+	diskCache       *diskcache.Cache
 	cacheSizer      cacheSizer
 	recentChunks    chunkCache
 	blockPool       sync.Pool
@@ -109,8 +113,13 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		limits:             limits,
 		startTime:          time.Now(),
 		getCache: sync.OnceValues(func() (*blockcache.Cache, error) {
-			return createCache(limits.CacheSize, max(limits.MaxCacheSize, limits.getSharedSize()))
+			cache, err := createCache(limits.CacheSize, max(limits.MaxCacheSize, limits.getSharedSize()))
+			if err == nil && options.DiskCache != nil {
+				cache.SetLowerTier(options.DiskCache)
+			}
+			return cache, err
 		}),
+		diskCache:           options.DiskCache,
 		blockPool:           sync.Pool{New: func() any { return new([blockSize]byte) }},
 		runPool:             sync.Pool{New: func() any { return new(spillRun) }},
 		partBuffers:         make(channels.FreeList, 2*limits.TransferCount),
@@ -159,6 +168,9 @@ func (m *Manager) Close() {
 	}
 	m.isClosed = true
 	m.cacheSizer.stopChecks()
+	if m.diskCache != nil {
+		m.diskCache.Close()
+	}
 	if cache, err := m.getCache(); err == nil {
 		if err := cache.Close(); err != nil {
 			m.logger.Warn("cannot free the block cache", "error", err)

@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache/diskcachetest"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
@@ -65,7 +67,11 @@ func runModel(t *testing.T, seed uint64) {
 	r.cluster.maxLatency = 4 * time.Millisecond
 	r.cluster.failureRate = []float64{0, 0.02, 0.1}[random.IntN(3)]
 	for index := range r.managers {
-		r.managers[index] = startManager(t, generateLimits(random))
+		var diskCache *diskcache.Cache
+		if seed%3 > 0 {
+			diskCache = diskcachetest.NewCache(t.Context(), diskcache.MinSize<<(seed%4), diskcachetest.DrawFaults(seed, float64(seed%3-1)/5))
+		}
+		r.managers[index] = startManagerWithDiskCache(t, generateLimits(random), diskCache)
 	}
 	r.volume = r.cluster.openVolume(r.managers[0])
 	defer func() { _ = r.volume.Close(t.Context()) }()

@@ -34,6 +34,8 @@ type Status struct {
 	CheckpointBytes      uint64 `json:"checkpoint_bytes"`
 	CacheHitCount        uint64 `json:"cache_hits"`
 	CacheMissCount       uint64 `json:"cache_misses"`
+	// DiskCacheHitCount counts the blocks from the disk cache, read-ahead included.
+	DiskCacheHitCount uint64 `json:"disk_cache_hits"`
 	// FetchedBlockCount counts the blocks requested from stripes, read-ahead included.
 	FetchedBlockCount uint64 `json:"fetched_blocks"`
 	// FetchCount counts the requests for those blocks.
@@ -44,6 +46,7 @@ type counters struct {
 	commits, throttledCommits, recordBytes, chunkBytes atomic.Uint64
 	checkpoints, checkpointBytes                       atomic.Uint64
 	cacheHits, cacheMisses, fetchedBlocks, fetches     atomic.Uint64
+	diskCacheHits                                      atomic.Uint64
 	observer                                           atomic.Pointer[Observer]
 }
 
@@ -68,6 +71,7 @@ func (v *Volume) GetStatus() Status {
 		CheckpointBytes:      v.counters.checkpointBytes.Load(),
 		CacheHitCount:        v.counters.countCacheHits(),
 		CacheMissCount:       v.counters.cacheMisses.Load(),
+		DiskCacheHitCount:    v.counters.diskCacheHits.Load(),
 		FetchedBlockCount:    v.counters.fetchedBlocks.Load(),
 		FetchCount:           v.counters.fetches.Load(),
 	}

@@ -17,7 +17,7 @@
 //  4. A connection's read lock in package transport is held while a reply completes its request.
 //  5. logwriter's round.mutex counts the replies. committedState.mutex installs the record after 3 is released.
 //     readAhead.mutex belongs here too. No goroutine holds two of these. cacheSizer.mutex follows readAhead.mutex.
-//  6. The leaves: a partition of the block cache, a spill file, layer.linkMutex, logwriter's stream, Streams and
+//  6. The leaves: a partition of the block cache with the mutexes of the disk cache after it, a spill file, layer.linkMutex, logwriter's stream, Streams and
 //     positions, lease.Lease and lease.Manager, and cluster's Client, AppendHealth and TransferLimiter.
 //
 // Only the holder of 1 to 3 waits for a reply. A valid lease and the cluster map are read without a lock.

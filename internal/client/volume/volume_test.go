@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -25,7 +26,11 @@ const stripeSize = 16 * blockSize
 var testLayout = placement.Layout{GroupCount: 1, StripeBlockCount: stripeSize / blockSize, ShardCount: 4}
 
 func startManager(t testing.TB, limits Limits) *Manager {
-	manager := NewManager(nil, Options{Limits: limits, TemporaryDirectory: t.TempDir()})
+	return startManagerWithDiskCache(t, limits, nil)
+}
+
+func startManagerWithDiskCache(t testing.TB, limits Limits, diskCache *diskcache.Cache) *Manager {
+	manager := NewManager(nil, Options{Limits: limits, TemporaryDirectory: t.TempDir(), DiskCache: diskCache})
 	t.Cleanup(manager.Close)
 	return manager
 }

@@ -18,6 +18,9 @@ const (
 	ShareProcess = "process"
 )
 
+// maxCacheSizeMiB is diskcache.MaxSize.
+const maxCacheSizeMiB = 4 << 20
+
 // Client is the content of client.json and admin.json.
 type Client struct {
 	Credentials
@@ -30,6 +33,9 @@ type Client struct {
 	Zone string `json:"zone,omitempty"`
 	// MemoryBudgetMiB limits the process's block cache and memtables. 0 selects the default.
 	MemoryBudgetMiB int `json:"memory_budget_mib,omitempty"`
+	// CacheDirectory and CacheSizeMiB configure the process's disk cache. Without them it has none.
+	CacheDirectory string `json:"cache_directory,omitempty"`
+	CacheSizeMiB   int    `json:"cache_size_mib,omitempty"`
 	// Share is the default of the URI parameter share. sqlitevfs/sharing.c reads it too.
 	Share string `json:"share,omitempty"`
 }
@@ -55,6 +61,9 @@ func LoadClient(path string) (*Client, error) {
 	return client, nil
 }
 
+// GetPaths implements PathHolder.
+func (c *Client) GetPaths() []*string { return append(c.Credentials.GetPaths(), &c.CacheDirectory) }
+
 // Validate implements Validator.
 func (c *Client) Validate() error {
 	if len(c.Nodes)+len(c.Monitors) == 0 {
@@ -65,6 +74,12 @@ func (c *Client) Validate() error {
 	}
 	if c.MemoryBudgetMiB < 0 {
 		return fmt.Errorf("memory_budget_mib is %d, expected 0 or more", c.MemoryBudgetMiB)
+	}
+	if c.CacheDirectory == "" && c.CacheSizeMiB != 0 {
+		return fmt.Errorf("cache_directory is empty, expected a directory for cache_size_mib %d", c.CacheSizeMiB)
+	}
+	if c.CacheDirectory != "" && (c.CacheSizeMiB < 1 || c.CacheSizeMiB > maxCacheSizeMiB) {
+		return fmt.Errorf("cache_size_mib is %d, expected 1 to %d for cache_directory %q", c.CacheSizeMiB, maxCacheSizeMiB, c.CacheDirectory)
 	}
 	return errors.Join(c.Credentials.Validate(), validateZone(c.Zone), validateAddresses("nodes", c.Nodes...), validateAddresses("monitors", c.Monitors...))
 }

@@ -41,6 +41,8 @@ func TestLoadClientNamesTheCauseOfAnError(t *testing.T) {
 		`{}`:                                "nodes and monitors are both empty",
 		`{"nodes": ["h:1"]}`:                "authority_file",
 		`{"nodes": ["host"], ` + credentialFields + `}`:                         `"host", expected HOST:PORT`,
+		`{"nodes": ["h:1"], "cache_size_mib": 9}`:                               "cache_directory is empty",
+		`{"nodes": ["h:1"], "cache_directory": "c"}`:                            "cache_size_mib is 0",
 		`{"nodes": ["h:1"], "memory_budget_mib": -1, ` + credentialFields + `}`: "memory_budget_mib is -1",
 	} {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {

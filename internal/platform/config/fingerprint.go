@@ -12,7 +12,7 @@ import (
 func (c *Client) LoadFingerprint() (string, error) {
 	content := *c
 	content.Share = "" // A URI can set it too.
-	for _, path := range content.GetPaths() {
+	for _, path := range content.Credentials.GetPaths() {
 		data, err := os.ReadFile(*path)
 		if err != nil {
 			return "", fmt.Errorf("load the credentials: %w", err)

@@ -1,4 +1,4 @@
-// Package disk is the file system interface of a storage node.
+// Package disk is the file system interface of a storage node and of the client's disk cache.
 package disk
 
 import (

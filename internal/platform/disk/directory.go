@@ -51,9 +51,12 @@ func OpenDirectory(path string) (*Directory, error) {
 		}
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), lockFile.Close())
 	}
+	return &Directory{path: path, lockFile: lockFile, sectorSize: detectSectorSize(path), isInMemory: isInMemory(path)}, nil
+}
+
+func isInMemory(path string) bool {
 	var status unix.Statfs_t
-	isInMemory := unix.Statfs(path, &status) == nil && status.Type == unix.TMPFS_MAGIC
-	return &Directory{path: path, lockFile: lockFile, sectorSize: detectSectorSize(path), isInMemory: isInMemory}, nil
+	return unix.Statfs(path, &status) == nil && status.Type == unix.TMPFS_MAGIC
 }
 
 // detectSectorSize returns the physical block size of the device that holds

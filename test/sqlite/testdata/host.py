@@ -4,6 +4,7 @@ Usage: host.py EXTENSION_PATH SCENARIO DATABASE
 """
 
 import ctypes
+import json
 import os
 import resource
 import signal
@@ -101,6 +102,33 @@ def fork_repeatedly() -> None:
 
     load_extension()
     write_and_fork(3)
+
+
+def fork_with_disk_cache() -> None:
+    """Both processes have different blocks with the same keys."""
+    def fill_table(uri: str, value: int) -> sqlite3.Connection:
+        connection = connect(uri)
+        connection.executescript(f"""
+            PRAGMA cache_size=10;
+            CREATE TABLE item AS WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 100)
+            SELECT printf('%.30000c', {value}) AS value FROM series;
+        """)
+        return connection
+
+    def read_from_disk_cache(connection: sqlite3.Connection, value: int) -> None:
+        def count_hits() -> int:
+            return int(json.loads(connection.execute("PRAGMA picket_status").fetchone()[0])["disk_cache_hits"])
+
+        hit_count = count_hits()
+        while count_hits() < hit_count + 100:
+            assert connection.execute("SELECT value FROM item").fetchall() == [(str(value) * 30000,)] * 100
+        assert "disk_cache_errors_total 0" in connection.execute("PRAGMA picket_metrics").fetchone()[0]
+
+    load_extension()
+    parent = fill_table(URI, 1)
+    read_from_disk_cache(parent, 1)
+    run_in_child(lambda: read_from_disk_cache(fill_table("file:child?vfs=picket", 2), 2))
+    read_from_disk_cache(parent, 1)
 
 
 def load_after_fork() -> None:

@@ -1,0 +1,63 @@
+package volume
+
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/client/blockset"
+)
+
+// findOnDiskLocked sets f.diskRead if the disk cache can save the fetch its request: it must have all missed blocks, or for a prefetch
+// all that are not in memory. The caller has held committedState.mutex since the snapshot, so the blocks have their content at f.head.
+func (f *fetch) findOnDiskLocked() {
+	r := f.reader
+	// After Close, the next open may change the blocks of the namespace.
+	if r.manager.diskCache == nil || f.mode == fetchUncached || r.isClosed.Load() {
+		return
+	}
+	f.diskRead = r.manager.diskCache.NewRead()
+	for offset := range f.activeChanges {
+		block := f.blocks.GetBlock(offset)
+		if !f.missed.IncludesBlock(block) && r.IsCached(block) {
+			continue
+		}
+		if !f.diskRead.AddBlock(r.state.getKey(block)) && f.isRequired(block) {
+			f.releaseDiskRead()
+			return
+		}
+	}
+}
+
+// isRequired reports whether block alone is worth a request.
+func (f *fetch) isRequired(block uint64) bool {
+	return f.missed.IncludesBlock(block) || f.missed == blockset.Range{} && !f.reader.IsCached(block)
+}
+
+// readDisk completes the pending blocks that f.diskRead yields.
+func (f *fetch) readDisk() {
+	finished := make(chan struct{})
+	if f.diskRead.Start(func() { close(finished) }) {
+		<-finished
+		f.completeDiskBlocks()
+	}
+}
+
+// completeDiskBlocks follows the end of f.diskRead. It leaves no block pending unless a required one is.
+func (f *fetch) completeDiskBlocks() {
+	f.diskRead.VisitBlocks(func(block uint64, content []byte) {
+		if offset := slices.IndexFunc(f.pending, func(pending pendingBlock) bool { return pending.index == block }); offset >= 0 {
+			f.pending = slices.Delete(f.pending, offset, offset+1)
+			f.reader.counters.diskCacheHits.Add(1)
+			f.deliverBlock(block, content)
+		}
+	})
+	if !slices.ContainsFunc(f.pending, func(pending pendingBlock) bool { return f.isRequired(pending.index) }) {
+		f.pending = slices.Delete(f.pending, 0, len(f.pending))
+	}
+}
+
+func (f *fetch) releaseDiskRead() {
+	if f.diskRead != nil {
+		f.diskRead.Release()
+		f.diskRead = nil
+	}
+}

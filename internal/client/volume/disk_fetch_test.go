@@ -1,0 +1,132 @@
+package volume
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
+	"github.com/pumice-fleetworks/picket/internal/client/diskcache/diskcachetest"
+)
+
+const diskCachedBlockCount = 97
+
+// diskCachedVolume has room for 8 blocks in memory, and for all on disk.
+type diskCachedVolume struct {
+	*Volume
+	cluster *modelCluster
+	content []byte
+	fault   atomic.Int32
+}
+
+func openDiskCachedVolume(t *testing.T) *diskCachedVolume {
+	v := &diskCachedVolume{cluster: newModelCluster(t, 0, testLayout), content: generateBytes(1, diskCachedBlockCount*blockSize)}
+	previous := takeOverVolume(t, v.cluster)
+	commitBytes(t, previous, v.content, 0)
+	closeVolume(t, previous)
+	limits := ComputeLimits(0)
+	limits.CacheSize = 8 * blockSize
+	diskCache := diskcachetest.NewCache(t.Context(), 512*blockSize, func() diskcachetest.Fault { return diskcachetest.Fault(v.fault.Load()) })
+	v.Volume = openTestVolume(t, v.cluster, startManagerWithDiskCache(t, limits, diskCache))
+	v.updateBlocks(t)
+	v.cluster.takeCallCounts()
+	return v
+}
+
+// updateBlocks verifies and then changes each block, in an order that causes no read-ahead.
+func (v *diskCachedVolume) updateBlocks(t *testing.T) {
+	for index := range diskCachedBlockCount {
+		offset, actual := index*37%diskCachedBlockCount*blockSize, make([]byte, blockSize)
+		_, err := v.ReadAt(actual, int64(offset))
+		require.NoError(t, err)
+		require.Equal(t, v.content[offset:][:blockSize], actual)
+		v.content[offset]++
+		commitBytes(t, v.Volume, v.content[offset:][:blockSize], int64(offset))
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestDiskCacheKeepsUpdatedBlocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := openDiskCachedVolume(t)
+		v.updateBlocks(t)
+		closeVolume(t, v.Volume)
+		v.Volume = openTestVolume(t, v.cluster, v.manager)
+		v.updateBlocks(t)
+		checkContent(t, v.Volume, v.content)
+		require.Zero(t, v.cluster.takeCallCounts()["ReadBlocks"])
+		require.Greater(t, v.GetStatus().DiskCacheHitCount, uint64(diskCachedBlockCount))
+	})
+}
+
+func TestDiskCacheIsDroppedAfterAnotherOwner(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := openDiskCachedVolume(t)
+		expected := generateBytes(2, len(v.content))
+		commitBytes(t, takeOverVolume(t, v.cluster), expected, 0)
+		require.Error(t, v.Close(t.Context()))
+		checkContent(t, openTestVolume(t, v.cluster, v.manager), expected)
+	})
+}
+
+func TestDiskCacheDropsTruncatedBlocks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := openDiskCachedVolume(t)
+		for _, size := range []int{blockSize + 1, 4 * blockSize, len(v.content)} {
+			transaction := v.Begin()
+			require.NoError(t, transaction.Truncate(int64(size)))
+			require.NoError(t, transaction.Commit())
+		}
+		clear(v.content[blockSize+1:])
+		checkContent(t, v.Volume, v.content)
+	})
+}
+
+func TestFaultyCacheDiskFailsNoReadOrCommit(t *testing.T) {
+	t.Parallel()
+	for fault := diskcachetest.FullDisk; fault <= diskcachetest.HungDisk; fault++ {
+		synctest.Test(t, func(t *testing.T) {
+			v := openDiskCachedVolume(t)
+			v.fault.Store(int32(fault))
+			startTime := time.Now()
+			v.updateBlocks(t)
+			if checkContent(t, v.Volume, v.content); fault == diskcachetest.HungDisk {
+				require.Less(t, time.Since(startTime), diskCachedBlockCount*time.Millisecond+2*diskcache.ReadTimeout)
+			}
+		})
+	}
+}
+
+func TestAsyncFetchReadsOnlyCurrentAndIntactBlocksFromDisk(t *testing.T) {
+	t.Parallel()
+	const offset = 37 * blockSize
+	for event, fault := range map[string]diskcachetest.Fault{"none": 0, "commit": diskcachetest.SlowDisk, "corruption": diskcachetest.FlippedBit, "timeout": diskcachetest.HungDisk} {
+		synctest.Test(t, func(t *testing.T) {
+			v := openDiskCachedVolume(t)
+			synctest.Wait()
+			held := &heldReadSession{modelSession: v.session.(*modelSession)}
+			v.session = held
+			v.fault.Store(int32(fault))
+			require.True(t, v.StartFetch(new(AsyncFetch), offset, blockSize, held, nil))
+			if event == "commit" {
+				commitBytes(t, v.Volume, generateBytes(2, blockSize), offset)
+				v.state.cache.Remove(v.state.getKey(offset / blockSize))
+			}
+			time.Sleep(diskcache.ReadTimeout)
+			synctest.Wait()
+			require.Equal(t, 1, held.finishCount, event)
+			require.Nil(t, held.pending, event)
+			require.Zero(t, v.state.memtable.snapshotCount, event)
+			actual := make([]byte, blockSize)
+			if require.Equal(t, event == "none", v.GetReadAhead().PeekAt(actual, offset), event); event == "none" {
+				require.Equal(t, v.content[offset:][:blockSize], actual)
+			}
+		})
+	}
+}
