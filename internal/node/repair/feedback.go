@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -36,6 +37,8 @@ const (
 	// windows. Queues that repair has built outlast a pause, and would otherwise raise the baseline and with it the share.
 	pausesPerWindow     = 6
 	baselineWindowCount = 16
+	// The share rises only after minWindowCount windows. The first has the failure's own delays, and so is too high a baseline.
+	minWindowCount = 2
 )
 
 // estimateTail returns the latency of a slow transaction that has one read.
@@ -52,6 +55,8 @@ type feedback struct {
 	options *Options
 	// activity is ready if a page has started since the last pause.
 	activity chan struct{}
+	// workTime is the time.Duration of the pages since the last change of the share.
+	workTime atomic.Int64
 
 	mutex    sync.Mutex
 	share    float64
@@ -134,9 +139,13 @@ func (f *feedback) recordLoad(hasRequests bool, pauseEnd time.Time) {
 	}
 }
 
+// scaleShare ends a period. It does not raise a share that is mostly unused, since the latency says nothing about that.
 func (f *feedback) scaleShare(factor float64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if usedShare := float64(f.workTime.Swap(0)) / float64(feedbackPeriod-pauseDuration); usedShare < f.share/2 {
+		factor = min(factor, 1)
+	}
 	f.share = min(max(f.share*factor, minShare), maxShare)
 }
 
@@ -166,6 +175,8 @@ func (c *comparison) takeFactor() float64 {
 	tail := estimateTail(&c.active)
 	if c.active = (wire.Latencies{}); float64(tail-latencySlack) > maxLatencyFactor*float64(baseline) {
 		return shareDecrease
+	} else if len(c.windowTails) < minWindowCount {
+		return 1
 	}
 	return shareIncrease
 }

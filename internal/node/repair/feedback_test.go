@@ -45,7 +45,7 @@ func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed 
 		pageThrottle, storePage := newThrottle(shared, math.MaxInt), func() (int, error) {
 			runningCount.Add(1)
 			defer runningCount.Add(-1)
-			return 4 * partSize, clock.Sleep(ctx, pageTime)
+			return 4 * minBulkSize, clock.Sleep(ctx, pageTime)
 		}
 		for range workersPerQueue {
 			goroutines.Go(func() {
@@ -95,4 +95,28 @@ func TestQueueThatOutlastsThePausesLowersTheShare(t *testing.T) {
 		return 2*time.Millisecond + queueTime
 	})
 	require.Less(t, pageCount, 1.2)
+}
+
+// The failure that starts a repair delays requests for a few seconds, in the pauses too.
+func TestDelaysOfTheFailureDoNotRaiseTheShare(t *testing.T) {
+	var maxPageCount int64
+	measureFeedback(t, func(pageCount int64, elapsed time.Duration) time.Duration {
+		if maxPageCount = max(maxPageCount, pageCount); elapsed < time.Second {
+			maxPageCount = 0 // The first pages have no estimate of their time.
+		}
+		if elapsed < 2*time.Second {
+			return 20 * time.Millisecond
+		}
+		return time.Duration(1+4*pageCount) * time.Millisecond
+	})
+	require.EqualValues(t, 1, maxPageCount)
+}
+
+func TestOnlyAUsedShareRises(t *testing.T) {
+	for usedShare, expected := range map[float64]float64{initialShare / 4: initialShare, initialShare: initialShare * shareIncrease} {
+		f := newFeedback(nil)
+		f.workTime.Add(int64(usedShare * float64(feedbackPeriod-pauseDuration)))
+		f.scaleShare(shareIncrease)
+		require.InEpsilon(t, expected, f.share, 1e-9, "used share %v", usedShare)
+	}
 }

@@ -93,8 +93,7 @@ func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, t *t
 		return transfer.ApplyPage(page)
 	}
 	for !transfer.IsComplete() {
-		share, isLimited := r.feedback.getShare()
-		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), isLimited && share < 1, storePage); err != nil {
+		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), storePage); err != nil {
 			return err
 		}
 	}
@@ -112,11 +111,9 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 	return err
 }
 
-// pullPage reads a page and passes it to storePage, in parts if storesParts. The throttle waits
+// pullPage reads a page and passes it to storePage. The throttle waits
 // before the read, which keeps the page fresh, as the last pass of a catch-up needs.
-func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *placement.Node, request *wire.ReadChanges,
-	storesParts bool, storePage func(*wire.ChangePage) error,
-) error {
+func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *placement.Node, request *wire.ReadChanges, storePage func(*wire.ChangePage) error) error {
 	endCopy, err := r.options.BeginCopy(source.ID)
 	if err != nil {
 		return err
@@ -131,21 +128,12 @@ func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *pla
 		throttle.finishPage(reserved, 0, 0)
 		return err
 	}
-	for {
-		part, size, rest := cutPart(*page, storesParts)
-		r.pulledBytes.Add(uint64(size))
-		start := time.Now()
-		err := storePage(&part)
-		// Pages below partSize share their flushes, so their time counts in part.
-		throttle.finishPage(reserved, size, time.Since(start)*time.Duration(min(size, partSize))/partSize)
-		if err != nil || len(rest) == 0 {
-			return err
-		}
-		page.Deltas = rest
-		if reserved, err = throttle.reservePage(ctx); err != nil {
-			return err
-		}
-	}
+	size, start := measurePage(page), time.Now()
+	r.pulledBytes.Add(uint64(size))
+	err = storePage(page)
+	// Pages below minBulkSize share their flushes, so their time counts in part.
+	throttle.finishPage(reserved, size, time.Since(start)*time.Duration(min(size, minBulkSize))/minBulkSize)
+	return err
 }
 
 // fetchPage repeats a request that a busy source has dropped, since a failed transfer starts again at its first block.
@@ -159,21 +147,15 @@ func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, reques
 	return page, err
 }
 
-// cutPart returns page, or if isDivisible the page that the source would have sent with a limit of partSize,
-// and the deltas that follow it. size counts whole blocks: the zeros that the encoding omits cost as much to store.
-func cutPart(page wire.ChangePage, isDivisible bool) (part wire.ChangePage, size int, rest []byte) {
-	for rest = page.Deltas; len(rest) > 0; size += placement.BlockSize {
-		block, following, err := delta.ParseBlock(rest)
-		if err != nil {
+// measurePage counts whole blocks: the zeros that the encoding omits cost as much to store.
+func measurePage(page *wire.ChangePage) (size int) {
+	for rest := page.Deltas; len(rest) > 0; size += placement.BlockSize {
+		var err error
+		if _, rest, err = delta.ParseBlock(rest); err != nil {
 			break // The store reports it.
 		}
-		if isDivisible && size == partSize {
-			page.Deltas, page.NextBlock, page.IsLastPage = page.Deltas[:len(page.Deltas)-len(rest)], block.Index, false
-			return page, size, rest
-		}
-		rest = following
 	}
-	return page, size, nil
+	return size
 }
 
 // patchShard tries every source for every damaged range.
@@ -199,7 +181,7 @@ func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLos
 	request := &wire.ReadChanges{Name: t.key.Name, Shard: t.key.Shard, FirstBlock: block}
 	storePage := func(page *wire.ChangePage) error { return r.store.PatchBlocks(t.key, block, page) }
 	for _, source := range t.sources {
-		if err = r.pullPage(ctx, r.throttle, source.node, request, false, storePage); err == nil {
+		if err = r.pullPage(ctx, r.throttle, source.node, request, storePage); err == nil {
 			r.patchCount.Add(1)
 			return false, nil
 		}

@@ -116,25 +116,6 @@ func TestRateLimitCountsBlocksOfZeros(t *testing.T) {
 	})
 }
 
-func TestNodeThatServesCommitsStoresPagesInParts(t *testing.T) {
-	runWithCluster(t, repair.Options{RepairRate: 1 << 20}, func(t *testing.T, c *testCluster) {
-		const blockCount, partSize = 600, 256 << 10
-		c.commitTo(blockCount, 0, 1, 2, 3)
-		c.nodes[4].isServingCommits.Store(true)
-		c.setGroup([]placement.NodeID{1, 2, 4}, 3)
-		for storedSize := uint64(0); storedSize < blockCount*placement.BlockSize; time.Sleep(time.Millisecond) {
-			if state, _ := c.nodes[4].store.GetState(testKey); state.AppliedLSN > 0 && c.getCounter(4, "repair_pulled_bytes") < blockCount*placement.BlockSize {
-				t.Fatalf("the replica has version %d after %d bytes", state.AppliedLSN, storedSize)
-			}
-			previousSize := storedSize
-			if storedSize = c.getCounter(4, "repair_pulled_bytes"); storedSize > previousSize+partSize {
-				t.Fatalf("the node stored %d bytes at once, expected at most %d", storedSize-previousSize, partSize)
-			}
-		}
-		c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
-	})
-}
-
 func TestSlowDiskLowersRateOnlyWhileNodeServesCommits(t *testing.T) {
 	const pageCount, diskLatency = 16, 10 * time.Millisecond
 	measureCopy := func(isServingCommits bool) (elapsed time.Duration) {

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// partSize bounds one write and flush while the share is below 1, because the flushes of commits queue behind it.
-	// It is the least that bypasses the shard log.
-	partSize = 256 << 10
+	// minBulkSize is the smallest page that bypasses the shard log.
+	minBulkSize = 256 << 10
 	// minRate is the bytes per second that repair keeps if the disk can do that.
 	minRate = 4 << 20
 	// timerSlack is the delay of a wake-up that later pages make up for.
@@ -70,8 +69,9 @@ func (t *throttle) finishPage(reserved time.Duration, size int, workTime time.Du
 	if t.firstPass != nil && interval > 0 {
 		t.firstPass.delayNextPage(interval)
 	}
+	t.feedback.workTime.Add(int64(workTime))
 	if share, isLimited := t.feedback.getShare(); isLimited {
-		interval = max(interval, min(time.Duration(float64(workTime)/max(share, t.minShare)), time.Duration(max(size, partSize))*time.Second/minRate))
+		interval = max(interval, min(time.Duration(float64(workTime)/max(share, t.minShare)), time.Duration(max(size, minBulkSize))*time.Second/minRate))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

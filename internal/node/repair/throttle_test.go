@@ -16,7 +16,7 @@ import (
 func TestRepairRateLimitsAllPassesTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const pagesPerSecond, secondCount = 4, 100
-		r := New(Options{RepairRate: pagesPerSecond * partSize, IsServingCommits: func() bool { return false }})
+		r := New(Options{RepairRate: pagesPerSecond * minBulkSize, IsServingCommits: func() bool { return false }})
 		ctx, cancel := context.WithTimeout(t.Context(), secondCount*time.Second)
 		defer cancel()
 		var workers sync.WaitGroup
@@ -28,7 +28,7 @@ func TestRepairRateLimitsAllPassesTogether(t *testing.T) {
 					if err != nil {
 						return
 					}
-					pageThrottle.finishPage(reserved, partSize, 0)
+					pageThrottle.finishPage(reserved, minBulkSize, 0)
 					pageCount.Add(1)
 				}
 			})

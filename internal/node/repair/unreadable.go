@@ -48,7 +48,7 @@ func (r *Repairer) discardUnreadableReplica(ctx context.Context, t *task) error 
 func (r *Repairer) verifySource(ctx context.Context, own *wire.ShardState, source *placement.Node) (err error) {
 	request := wire.ReadChanges{Name: own.Name, Shard: own.Shard}
 	for isComplete := false; !isComplete && err == nil; {
-		err = r.pullPage(ctx, r.throttle, source, new(request), false, func(page *wire.ChangePage) error {
+		err = r.pullPage(ctx, r.throttle, source, new(request), func(page *wire.ChangePage) error {
 			if page.State.AppliedLSN < own.AppliedLSN {
 				return fmt.Errorf("%w: the peer has version %d, below %d", wire.StatusShardBehind, page.State.AppliedLSN, own.AppliedLSN)
 			}

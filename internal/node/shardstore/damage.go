@@ -142,7 +142,7 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 			return err
 		}
 		next.MaxWrittenLSN = max(next.MaxWrittenLSN, page.State.MaxWrittenLSN)
-		if err := s.applyRun(shard, next, patch, next.BlockCount); err != nil {
+		if err := s.applyRun(shard, next, patch, next.BlockCount, true); err != nil {
 			return err
 		}
 	}

@@ -257,8 +257,11 @@ func (s *Store) createOwnFile(key Key, state *header) (*shardFile, error) {
 func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, pace *pacer) error {
 	keptRuns := plan.listKeptRuns(w.file)
 	w.excludeOldestRuns(len(keptRuns))
-	// Appended blocks stay in the page cache, because an import is often read at once.
+	// An owner's appended blocks stay in the page cache, because an import is often read at once.
 	w.writesWholeTables, w.bypassesPageCache = !plan.isAppend, !plan.isAppend
+	if plan.isCopy {
+		w.useCopyIO()
+	}
 	for position := range w.runReaders {
 		w.runReaders[position].minReadSize = sequentialIOSize
 	}

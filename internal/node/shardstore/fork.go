@@ -275,7 +275,7 @@ func (f *fork) writeDeltas(deltas []byte, isLast bool) ([]byte, error) {
 		if err != nil {
 			return err
 		}
-		if err := f.store.applyRun(shard, shard.header, added, f.blockCount); err != nil {
+		if err := f.store.applyRun(shard, shard.header, added, f.blockCount, false); err != nil {
 			return err
 		}
 		shard.stream = f.getStream()

@@ -52,6 +52,8 @@ type foldPlan struct {
 	servesReads bool
 	// isAppend says that the shard may have blocks beyond the written ones, whose table entries must stay.
 	isAppend bool
+	// isCopy says that the appended blocks come from another node.
+	isCopy bool
 }
 
 func (p *foldPlan) getOutputLevel() int {

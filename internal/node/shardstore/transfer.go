@@ -102,7 +102,7 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		next.Replacement = replacementWritten
 	}
 	if added != nil || next != shard.header {
-		if err := s.applyRun(shard, next, added, t.source.BlockCount); err != nil {
+		if err := s.applyRun(shard, next, added, t.source.BlockCount, true); err != nil {
 			return err
 		}
 	}

@@ -2,12 +2,16 @@ package shardstore_test
 
 import (
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
+	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -117,4 +121,27 @@ func TestFileOfDroppedReplicaIsStale(t *testing.T) {
 	copyFile(t, peer.fileSystem, r.fileSystem, path)
 	_, err := history.VerifyReplica(r.Store)
 	require.ErrorIs(t, err, wire.StatusCorrupt)
+}
+
+func TestCopyDividesAPageIntoDiskRequestsThatShareAFlush(t *testing.T) {
+	t.Parallel()
+	const requestsPerPage = 8
+	options, history := shardstore.Options{Layout: testLayout, SegmentSize: 1 << 20}, shardtest.NewHistory(testKey, testLayout, 1)
+	peer, r := openReplica(t, memdisk.New(memdisk.Options{}), options), openReplica(t, memdisk.New(memdisk.Options{}), options)
+	history.Commit(504)
+	require.NoError(t, history.WriteParts(peer.Store, history.CreateBatch(0, 252)...))
+	counts := map[memdisk.OperationKind]*atomic.Int64{memdisk.OperationRead: {}, memdisk.OperationWrite: {}, memdisk.OperationSync: {}}
+	countOperation := func(operation memdisk.Operation) error {
+		if count := counts[operation.Kind]; count != nil && strings.HasPrefix(operation.Path, "shards/files/") {
+			count.Add(1)
+		}
+		return nil
+	}
+	peer.fileSystem.SetFaultHook(countOperation)
+	r.fileSystem.SetFaultHook(countOperation)
+	require.NoError(t, r.pullFrom(peer))
+	require.InDelta(t, requestsPerPage+2, counts[memdisk.OperationRead].Load(), 1, "reads of the blocks, the table and the header")
+	require.InDelta(t, requestsPerPage+2, counts[memdisk.OperationWrite].Load(), 1, "writes of the blocks, the table and the header")
+	require.EqualValues(t, 1, counts[memdisk.OperationSync].Load(), "flushes of the shard file")
+	require.NoError(t, history.VerifyCurrent(r.Store))
 }

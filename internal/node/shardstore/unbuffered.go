@@ -1,9 +1,19 @@
 package shardstore
 
-import "github.com/pumice-fleetworks/picket/internal/platform/disk"
+import (
+	"slices"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+)
 
 // minUnbufferedSize is the size from which a direct transfer takes less CPU time than the page cache, although it waits for the disk.
 const minUnbufferedSize = 16 * blockSize
+
+// copyIOSize bounds the disk requests of a copy between nodes, because those of transactions queue behind one; see journal/rebuilds.md.
+const copyIOSize = 128 << 10
+
+// useCopyIO keeps a copy between nodes from displacing the page cache, and from occupying the disk with a whole window at once.
+func (w *window) useCopyIO() { w.bypassesPageCache, w.maxIOSize = true, copyIOSize }
 
 // getUnbufferedFile returns nil unless a transfer of size bytes of the shard's own file should and can bypass the page cache.
 func (w *window) getUnbufferedFile(size int) *shardFile {
@@ -20,7 +30,7 @@ func (w *window) getUnbufferedFile(size int) *shardFile {
 func (w *window) readRange(data []byte, offset int64) error {
 	if w.frozen == nil {
 		if file := w.getUnbufferedFile(len(data)); file != nil {
-			return file.readPadded(data, offset)
+			return w.visitPieces(data, offset, file.readPadded)
 		}
 	}
 	return w.readStored(data, offset)
@@ -29,8 +39,21 @@ func (w *window) readRange(data []byte, offset int64) error {
 // writeRange writes a table, or blocks in the window's buffer. A flush of w.file makes either durable.
 func (w *window) writeRange(data []byte, offset int64) error {
 	if file := w.getUnbufferedFile(len(data)); file != nil {
-		_, err := file.WriteAt(data, offset)
-		return err
+		return w.visitPieces(data, offset, func(piece []byte, offset int64) error {
+			_, err := file.WriteAt(piece, offset)
+			return err
+		})
 	}
 	return w.file.writePieces(data, offset)
+}
+
+// visitPieces calls visit for each maxIOSize bytes of data, until the first error.
+func (w *window) visitPieces(data []byte, offset int64, visit func(piece []byte, offset int64) error) error {
+	for piece := range slices.Chunk(data, w.maxIOSize) {
+		if err := visit(piece, offset); err != nil {
+			return err
+		}
+		offset += int64(len(piece))
+	}
+	return nil
 }

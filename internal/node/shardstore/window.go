@@ -47,6 +47,8 @@ type window struct {
 	// bypassesPageCache makes the large transfers of blocks use unbufferedFile, which is opened on demand.
 	bypassesPageCache bool
 	unbufferedFile    *shardFile
+	// maxIOSize bounds each read and write of unbufferedFile.
+	maxIOSize int
 	// copiedWindows has the frozen windows that a fold has written to the shard file.
 	copiedWindows big.Int
 
@@ -81,6 +83,7 @@ type windowBlock struct {
 func (s *Store) borrowWindow(shard *shard, file *shardFile, begun uint64, deltas overlay) *window {
 	w := s.windows.Get().(*window)
 	w.store, w.shard, w.file, w.begun, w.overlay, w.reportsDamage = s, shard, file, begun, deltas, true
+	w.maxIOSize = windowSize * blockSize
 	if file != nil {
 		for _, opened := range file.runFiles {
 			w.addRunReaders(opened)

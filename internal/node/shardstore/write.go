@@ -76,7 +76,7 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	}
 	shard.delaysFlush = s.partFlushes.admitPart(shard.key.Name, part)
 	defer func() { shard.delaysFlush = false }()
-	if err := s.applyRun(shard, next, added, part.BlockCount); err != nil {
+	if err := s.applyRun(shard, next, added, part.BlockCount, false); err != nil {
 		return err
 	}
 	if !part.IsLast {
@@ -115,8 +115,8 @@ func (s *Store) refuseBehind(shard *shard, minVersion, target uint64) error {
 
 // applyRun durably applies added, which may be nil, as a step toward a version
 // with targetBlockCount blocks. The caller holds writeLock. It ends the current
-// stream, whose blocks added may overwrite.
-func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount uint64) error {
+// stream, whose blocks added may overwrite. isCopy is that of foldPlan.
+func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount uint64, isCopy bool) error {
 	if added != nil {
 		if err := s.checkReadable(shard); err != nil {
 			return fmt.Errorf("%w: %v: %w", wire.StatusShardBehind, shard.key, err)
@@ -135,7 +135,7 @@ func (s *Store) applyRun(shard *shard, next header, added *run, targetBlockCount
 	// A fold holds fileLock while it waits for writeLock. The log is always a valid alternative.
 	if logged, bulk := s.splitBulk(shard, added); bulk != nil && shard.fileLock.tryAcquire() {
 		defer shard.fileLock.release()
-		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), foldPlan{firstLevel: levelCount, isAppend: true}, nil)
+		err := s.writeRuns(shard, &next, []*run{bulk}, bulk.getEnd(), foldPlan{firstLevel: levelCount, isAppend: true, isCopy: isCopy}, nil)
 		switch {
 		case err == nil:
 			added = logged
