@@ -79,6 +79,10 @@ func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 			s.nodes[0].startProcess()
 		})
 		// At each size the lost node must be one that a process uses, or only one of the clusters would look for another group.
+		// The load ends before a process has chosen its group, so only further commits move a log there.
+		for fill := range byte(2) {
+			s.requireSuccess("commit after the choice of a group", sessions[0][0].fillBlocks(0, 1, 100+fill))
+		}
 		usedGroup := s.monitors.getMap().Groups[sessions[0][0].volume.GetStatus().LogGroup]
 		runStage("3 lost node", 20*time.Second, s.getNode(usedGroup.Members[0].Node).killProcess)
 		runStage("4 takeover", 15*time.Second, func() {
@@ -92,7 +96,7 @@ func measureTraffic(t *testing.T, nodeCount int) map[string]traffic {
 	return perNode
 }
 
-// startBusyProcess opens new databases, and commits often enough that their logs move to the process's stream.
+// startBusyProcess opens new databases, and commits often enough that their logs may move to the process's stream.
 func (s *scenario) startBusyProcess(sessions *[]*session) (wait func() error) {
 	const commitCount = 12
 	owner, models := s.startLimitedClient(memberLetters), make([]*database, *scalingDatabaseCountFlag)
