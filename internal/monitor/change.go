@@ -101,6 +101,10 @@ func (c *change) buildMap() *placement.Map {
 			}
 		case *wire.DrainNode:
 			command.err = drainNode(editor, request)
+		case *wire.SetLimit:
+			command.err = setLimit(editor, request)
+		case *wire.DeleteLimit:
+			command.err = deleteLimit(editor, request)
 		}
 	}
 	editor.RaiseGenerations(bootedNodes)

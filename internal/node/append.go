@@ -55,6 +55,9 @@ func (n *Node) appendRecord(peer *transport.Peer, request *wire.GuardedRecord, n
 		if err := acceptor.CheckConflict(request.Name, l.database.GetSlot(record.LSN), request.Epoch, record.Position); err != nil {
 			return 0, err
 		}
+		if err := n.checkSizeLimit(peer, request, l.database); err != nil {
+			return 0, err
+		}
 		hasHandoverRequest = l.HasHandoverRequest(request.Epoch, now)
 		if record.OriginEpoch < request.Epoch {
 			return l.database.PutRecoveredRecord(request.Epoch, record)

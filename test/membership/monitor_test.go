@@ -134,10 +134,12 @@ func TestMapIsRestoredAfterEveryMonitorLosesItsDisk(t *testing.T) {
 	cluster := startCluster(t)
 	workload := startWorkload(t, cluster)
 	cluster.Start("--nodes", "6")
+	limits := cluster.MustRunPicket("limit", "set", "tenant/", "--max-size", "1GiB")
 	for _, monitor := range cluster.ListMonitors() {
 		monitor.Kill()
 	}
 	restoreMonitors(t, cluster)
+	require.Equal(t, string(limits), string(cluster.MustRunPicket("limit", "list")))
 	cluster.GetNode(0).Kill()
 	cluster.Start()
 	waitForStatus(t, cluster, func(current *status.Cluster) bool { return isHealthy(current) && current.Nodes[5].ReplicaCount > 0 })

@@ -91,7 +91,8 @@ func (c *client) runOperation(description string, extraTime time.Duration, opera
 		return nil
 	}
 	c.logger.Info(description, "start", formatTime(start), "error", err)
-	isAllowed := c.cluster.HasIncidents && isDamageError(err) || slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
+	isLimitError := errors.Is(err, wire.StatusSizeLimit) && len(c.cluster.monitors.getMap().Limits.Rows) > 0
+	isAllowed := isLimitError || c.cluster.HasIncidents && isDamageError(err) || slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
 		func(allowed error) bool { return errors.Is(err, allowed) })
 	if errors.Is(err, errWrongContent) || errors.Is(err, history.ErrWrongState) ||
 		c.ctx.Err() == nil && (!isAllowed || errors.Is(err, volume.ErrCorrupt)) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
 )
 
@@ -87,7 +88,7 @@ func (s *session) commitState(state history.State, content []byte, runCommit fun
 	case errors.Is(err, quorum.ErrUnknownOutcome):
 		s.unsettled = cmp.Or(s.unsettled, &unsettledCommit{len(s.record.Commits), content})
 		c.addCount("unknown commits", 1)
-	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed):
+	case errors.Is(err, quorum.ErrUnavailable) && !errors.Is(err, quorum.ErrFailed), errors.Is(err, wire.StatusSizeLimit):
 		commit.Outcome = history.Rejected
 		c.addCount("rejected commits", 1)
 	default:

@@ -45,7 +45,7 @@ func getResultCode(err error, defaultCode int) int {
 	switch {
 	case errors.Is(err, quorum.ErrFailed), errors.Is(err, quorum.ErrUnknownOutcome): // SQLITE_FULL would mean that nothing was committed.
 		return defaultCode
-	case wire.IsDiskFullError(err), errors.Is(err, volume.ErrTooLarge):
+	case wire.IsDiskFullError(err), errors.Is(err, volume.ErrTooLarge), errors.Is(err, wire.StatusSizeLimit):
 		return engineabi.SQLiteFull
 	case errors.Is(err, volume.ErrCorrupt), errors.Is(err, spillfile.ErrCorrupt):
 		return engineabi.SQLiteIOErrData

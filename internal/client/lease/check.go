@@ -28,7 +28,7 @@ func (l *Lease) RetryTransfer(ctx context.Context, nodes []placement.NodeID, siz
 // contender that has not written prevents that, it waits up to one lease longer.
 // If restarted members have ended the term early, it waits for their votes until timing.OperationTimeout after that.
 func (l *Lease) CheckLease() error {
-	if err := l.state.Load().getError(); err != nil || l.hasValidTerm() {
+	if err := l.getSettledError(); err != nil || l.hasValidTerm() {
 		return err
 	}
 	err := l.awaitLease(max(timing.LeaseWaitTimeout, time.Until(l.state.Load().restartWaitEnd).Round(time.Millisecond)))
@@ -51,7 +51,7 @@ func (l *Lease) awaitLease(duration time.Duration) error {
 	l.RequestRenewal()
 	for {
 		changed := l.watchState()
-		if err := l.state.Load().getError(); err != nil || l.hasValidTerm() {
+		if err := l.getSettledError(); err != nil || l.hasValidTerm() {
 			return err
 		}
 		select {

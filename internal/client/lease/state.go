@@ -22,6 +22,8 @@ type state struct {
 	failure error
 	// suspension is the error of every use of the lease between Suspend and a successful Resume.
 	suspension error
+	// resumed is nil unless Resume follows Suspend at once. It is closed when that call has its result.
+	resumed chan struct{}
 	// isResuming is set during Resume. A suspended lease is renewed only then.
 	isResuming bool
 	// isAcquiring is set during a takeover or a reacquisition, and keeps another one from starting.

@@ -47,6 +47,9 @@ func (r *round) checkProgressLocked(elapsed time.Duration) error {
 			continue
 		}
 		shortfall.Failures = append(shortfall.Failures, fanout.Response{Node: c.member.Node, Err: c.err})
+		if errors.Is(c.err, wire.StatusSizeLimit) {
+			return shortfall // Further copies could only reach a member that does not know the limit.
+		}
 		if cluster.IsRejected(c.err) || errors.Is(c.err, wire.StatusDiskFull) && elapsed > timing.FirstAttemptTimeout {
 			rejectionCount++
 		}

@@ -51,10 +51,11 @@ func (p *positions) getCommitted() wire.Position {
 	return committed
 }
 
-func (p *positions) setInFlight(position wire.Position) {
+func (p *positions) setInFlight(position wire.Position) (isGrowth bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.inFlight = position
+	return position.Size > p.committed.Size
 }
 
 // setCommitted also advances reported, unless the record is one of which the caller does not learn.

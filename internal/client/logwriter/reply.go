@@ -81,7 +81,8 @@ func (c *memberCopy) recordHealthLocked(latency time.Duration, err error) {
 		if latency < timing.TwoCopyTimeout {
 			cluster.SetFlag(&c.peer.MissesAppends, false)
 		}
-	case wire.StatusStaleGeneration, wire.StatusStaleEpoch, wire.StatusLeaseExpired, wire.StatusDeadlineExpired, wire.StatusStaleReading, wire.StatusConflict:
+	case wire.StatusStaleGeneration, wire.StatusStaleEpoch, wire.StatusLeaseExpired, wire.StatusDeadlineExpired, wire.StatusStaleReading, wire.StatusConflict,
+		wire.StatusSizeLimit:
 		// These refusals concern the writer, not the node.
 	default:
 		latency = timing.FailurePenalty

@@ -61,6 +61,8 @@ type streamEntry struct {
 	group    placement.LogGroup
 	deadline time.Time
 	state    atomic.Uint32
+	// isGrowth is wire.GuardedRecord.IsGrowth.
+	isGrowth bool
 
 	// frame lists the entries of which this one is the leader, oldest first. The other fields are kept for their memory.
 	frame     []*streamEntry
@@ -179,7 +181,7 @@ func (e *streamEntry) getSize() int {
 func (e *streamEntry) buildWrite(entries ...*streamEntry) write {
 	e.request.Records, e.parts = slices.Grow(e.request.Records[:0], len(entries))[:len(entries)], e.parts[:0]
 	for index, entry := range entries {
-		e.request.Records[index].Record = entry.record
+		e.request.Records[index].Record, e.request.Records[index].IsGrowth = entry.record, entry.isGrowth
 		e.parts = append(e.parts, writePart{writer: entry.writer, group: entry.group, guard: &e.request.Records[index].Guard})
 	}
 	return write{class: transport.ClassCommit, request: &e.request, parts: e.parts, signal: e.signal, deadline: entries[0].deadline}

@@ -159,7 +159,7 @@ func (w *Writer) buildRecord(commit Commit, next placement.LogGroup) wire.Record
 // replicateRecord stores record in the group that its committed predecessor names.
 func (w *Writer) replicateRecord(record wire.Record, timeout time.Duration) error {
 	stream := w.selectStream()
-	w.setInFlight(record.Position)
+	w.entry.isGrowth = w.setInFlight(record.Position)
 	w.entry.record, w.entry.group = record, w.group
 	err := stream.appendEntry(&w.entry, timeout)
 	w.entry.record.Payload = nil

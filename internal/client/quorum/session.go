@@ -2,7 +2,10 @@ package quorum
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
@@ -48,12 +51,13 @@ type Session struct {
 	writer *logwriter.Writer
 	shards *shardclient.Client
 	// cloneTime is wire.Checkpoint.CloneTime.
-	cloneTime atomic.Int64
+	cloneTime    atomic.Int64
+	writeLimiter writeLimiter
 }
 
 func (c *Client) newSession(name string, awaitsAllStates bool) *Session {
 	ownerLease := c.leases.NewLease(name, awaitsAllStates)
-	return &Session{lease: ownerLease, writer: c.streams.NewWriter(ownerLease), shards: shardclient.New(ownerLease)}
+	return &Session{lease: ownerLease, writer: c.streams.NewWriter(ownerLease), shards: shardclient.New(ownerLease), writeLimiter: writeLimiter{lock: semaphore.NewWeighted(1)}}
 }
 
 // GetName returns the database name.
@@ -81,7 +85,11 @@ func (s *Session) GetReadDeadline() *observable.Integer[int64] { return s.lease.
 // Append makes commit the next record, and returns once three members have it on disk.
 func (s *Session) Append(commit Commit) (wire.Position, error) {
 	commit.Origin = s.shards.GetOrigin()
-	return s.writer.Append(commit)
+	position, err := s.writer.Append(commit)
+	if errors.Is(err, wire.StatusSizeLimit) {
+		return s.settleRefusedCommit(err)
+	}
+	return position, err
 }
 
 // SettleCommit follows ErrUnknownOutcome. It passes the commit's record to install if that is stored.

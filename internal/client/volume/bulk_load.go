@@ -70,6 +70,9 @@ func (c *committer) emptyShards(ctx context.Context) (head wire.Position, err er
 
 func (l *BulkLoad) appendIntent(ctx context.Context) error {
 	c := l.committer
+	if err := c.session.CheckGrowth(ctx, l.target.Size); err != nil {
+		return err
+	}
 	// The commit drops the memtable, which may still have to shrink shards that the bulk load does not write.
 	head, err := c.emptyShards(ctx)
 	if err != nil {

@@ -82,7 +82,7 @@ func (p *preuploader) admitUploads() bool {
 func (p *preuploader) uploadChunks(ctx context.Context, cancel context.CancelFunc, file *spillfile.File, chunks []*earlyChunk) {
 	c := p.committer
 	for _, chunk := range chunks {
-		if acquireSlot(ctx, c.manager.uploadSlots) != nil {
+		if c.session.DelayWrite(ctx, chunk.blocks.GetCount()*blockSize) != nil || acquireSlot(ctx, c.manager.uploadSlots) != nil {
 			return
 		}
 		p.uploads.Go(func() {

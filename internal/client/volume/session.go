@@ -29,6 +29,8 @@ type readSession interface {
 
 type writeSession interface {
 	Append(quorum.Commit) (wire.Position, error)
+	CheckGrowth(ctx context.Context, size uint64) error
+	DelayWrite(ctx context.Context, size int) error
 	SettleCommit(ctx context.Context, install func(wire.Record) error) error
 	WriteChunk(payload []byte) (wire.ChunkID, error)
 	ConfirmChunks(context.Context) (isComplete bool, err error)

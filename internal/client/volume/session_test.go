@@ -193,6 +193,10 @@ func (s *modelSession) SettleCommit(context.Context, func(wire.Record) error) er
 
 var errCommittedWithoutReply = fmt.Errorf("%w: the record is stored, but the reply is lost", quorum.ErrFailed)
 
+func (*modelSession) CheckGrowth(context.Context, uint64) error { return nil }
+
+func (*modelSession) DelayWrite(context.Context, int) error { return nil }
+
 func (*modelSession) ConfirmChunks(context.Context) (bool, error) { return true, nil }
 
 func (s *modelSession) WriteChunk(payload []byte) (id wire.ChunkID, err error) {

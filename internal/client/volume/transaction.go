@@ -99,7 +99,11 @@ func (t *Transaction) checkExtent(offset, length int64) error {
 	if offset > MaxSize-length {
 		return fmt.Errorf("%w: offset %d plus %d bytes in database %q is above %d", ErrTooLarge, offset, length, t.committer.name, int64(MaxSize))
 	}
-	return t.checkOpen()
+	c, end := t.committer, offset+length
+	if err := t.checkOpen(); err != nil || end <= t.size || end <= c.state.getSize() {
+		return err
+	}
+	return c.session.CheckGrowth(c.ctx, uint64(end))
 }
 
 func (t *Transaction) writeSegment(part segment) error {
@@ -189,6 +193,9 @@ func (t *Transaction) storePayload(payload []byte, isInline bool) (err error) {
 		if payload, err = c.uploadChunks(); err != nil {
 			return err
 		}
+	}
+	if err := c.session.DelayWrite(c.ctx, len(payload)); err != nil {
+		return err
 	}
 	return c.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload})
 }

@@ -46,6 +46,9 @@ func (c *committer) runUploadPass() ([]byte, error) {
 		if len(blocks) == 0 {
 			return nil
 		}
+		if err := c.session.DelayWrite(ctx, len(blocks)*blockSize); err != nil {
+			return err
+		}
 		if err := acquireSlot(ctx, c.manager.uploadSlots); err != nil {
 			return err
 		}

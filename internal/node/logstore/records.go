@@ -60,6 +60,16 @@ func (d *Database) GetSlot(lsn uint64) acceptor.Slot {
 	return slot
 }
 
+// GetPrecedingPosition returns the position of the last record below lsn, or else that of the checkpoint.
+func (d *Database) GetPrecedingPosition(lsn uint64) wire.Position {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if index, _ := d.findRecordLocked(lsn); index > 0 {
+		return d.records[index-1].getHeader().Record.Position
+	}
+	return d.checkpoint.Position
+}
+
 // PrefetchNextRecord prepares the processor's cache for PutRecord.
 func (d *Database) PrefetchNextRecord() {
 	d.mutex.Lock()

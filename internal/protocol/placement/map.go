@@ -129,6 +129,7 @@ type Map struct {
 	Layout        Layout
 	LeaseDuration time.Duration
 	Settings      Settings
+	Limits        LimitTable
 	// Nodes is indexed by ID-1.
 	Nodes []Node
 	// Groups is indexed by GroupIndex. Versions share their unchanged rows.
@@ -171,6 +172,8 @@ type Update struct {
 	History History
 	// HistoryKey is set only by Map.EncodeUpdate.
 	HistoryKey HistoryKey
+	// Limits is zero unless its version is above Since.
+	Limits LimitTable
 }
 
 // GetHistory returns u.History, or the position of an earlier release's update on timeline 0.
@@ -187,6 +190,7 @@ func (u *Update) CodeFields(c *codec.Codec) {
 		u.Settings.CodeFields(c)
 		u.History.CodeFields(c)
 		u.HistoryKey.CodeFields(c)
+		u.Limits.CodeFields(c)
 	})
 }
 
@@ -197,6 +201,9 @@ func (m *Map) CreateUpdate(since uint64) Update {
 		return update
 	}
 	update.Settings = m.Settings
+	if m.Limits.Version > since {
+		update.Limits = m.Limits
+	}
 	for _, node := range m.Nodes {
 		if node.Version > since {
 			update.Nodes = append(update.Nodes, node)
@@ -242,7 +249,10 @@ func (m *Map) ApplyUpdate(update *Update) (_ *Map, err error) {
 	next := &Map{Version: update.Version, Layout: update.Layout, LeaseDuration: update.LeaseDuration, Settings: update.Settings, History: *history, HistoryKey: update.HistoryKey}
 	if m != nil {
 		next.Nodes, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Groups)
-		next.RestoreCount = m.RestoreCount
+		next.RestoreCount, next.Limits = m.RestoreCount, m.Limits
+	}
+	if err := next.Limits.applyUpdate(update.Limits); err != nil {
+		return nil, err
 	}
 	var isValid bool
 	for _, node := range update.Nodes {

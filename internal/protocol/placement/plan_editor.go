@@ -60,7 +60,7 @@ func (e *Editor) RaiseGenerations(nodes map[NodeID]bool) {
 func (m *Map) Reissue(version uint64) *Map {
 	next := *m
 	next.Version, next.Nodes, next.Groups = version, slices.Clone(m.Nodes), slices.Clone(m.Groups)
-	next.History.Tick = version
+	next.History.Tick, next.Limits.Version = version, version
 	for index := range next.Nodes {
 		next.Nodes[index].Version = version
 	}

@@ -10,12 +10,17 @@ import (
 type GuardedRecord struct {
 	Guard
 	Record Record
+	// IsGrowth says that the record has a larger size than its predecessor, which the receiver may lack.
+	IsGrowth bool
 }
 
 // CodeFields implements codec.Value.
 func (g *GuardedRecord) CodeFields(c *codec.Codec) {
 	g.Guard.CodeFields(c)
 	g.Record.CodeFields(c)
+	if c.HasVersion(version4) {
+		codec.CodeBool(c, &g.IsGrowth)
+	}
 }
 
 // Append is a frame of a commit stream: one record each of any number of databases. The reply is sent

@@ -40,6 +40,7 @@ const (
 	StatusPinLost
 	StatusLostHistory
 	StatusAborted
+	StatusSizeLimit
 )
 
 var statusDescriptions = [...]string{
@@ -67,6 +68,7 @@ var statusDescriptions = [...]string{
 	StatusPinLost:         "pin has expired or was lost",
 	StatusLostHistory:     "the cluster was restored without this node",
 	StatusAborted:         "recovery was interrupted",
+	StatusSizeLimit:       "size limit exceeded",
 }
 
 func (s Status) Error() string {
