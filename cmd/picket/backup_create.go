@@ -89,17 +89,23 @@ func newBackupRunCommand(flags *backupFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "run URL",
 		Short: "Back up continuously, and prune expired restore points",
-		Long: `Add restore points for the databases that change, and prune the expired ones, until the process is stopped.
+		Long: `Store the commits that the owners of the databases forward, copy the changed blocks wherever that log has a gap,
+and prune what has expired, until the process is stopped. App servers must be able to reach --listen-address.
 Services with the same URL and prefix divide the databases, and take over from each other.`,
 		Example: "  picket backup run s3://backups/picket --key-file backup.key --retain 30d",
 	}
 	addRetainFlag(command, &retention, " (default 7d)")
+	listenAddress := command.Flags().String("listen-address", ":0", "receive the commits of app servers at this `HOST:PORT`; port 0 selects a free one")
 	command.Flags().StringVar(&metricsOptions.Address, "metrics-address", "", "serve /metrics and /health at this `HOST:PORT`")
 	return flags.bindCopier(command, &copier, func(credentials config.Credentials) (err error) {
 		if metricsOptions.TLSConfig, err = credentials.LoadTLS(); err != nil {
 			return err
 		}
-		service := backup.NewService(copier, retention, newLogger(command))
+		receiver, err := backup.Listen(*listenAddress, credentials)
+		if err != nil {
+			return err
+		}
+		service := backup.NewService(copier, receiver, retention, newLogger(command))
 		metricsOptions.Source = service.ListSamples
 		tasks, ctx := errgroup.WithContext(command.Context())
 		tasks.Go(func() error { return metrics.Serve(ctx, metricsOptions) })

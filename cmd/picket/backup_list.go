@@ -17,7 +17,7 @@ type seriesSummary struct {
 	backupSubject
 	PointCount int       `json:"point_count"`
 	OldestTime time.Time `json:"oldest_time"`
-	// Summary is that of the newest point.
+	// Summary is that of the newest state.
 	archive.Summary
 }
 
@@ -25,16 +25,16 @@ func newBackupListCommand(flags *backupFlags) *cobra.Command {
 	var label string
 	command := &cobra.Command{
 		Use:   "list URL [NAME]",
-		Short: "List the databases of a backup, or the restore points of one",
-		Long: `List the databases and snapshots of a backup, or the restore points of NAME, oldest first.
-GAP is the time until the next point. A restore to a time within it gives the point before.`,
+		Short: "List the databases of a backup, or the restorable intervals of one",
+		Long: `List the databases and snapshots of a backup, or the intervals in which every commit of NAME can be restored, oldest first.
+GAP is the time until the next interval. A restore to a time within it gives the state at TO.`,
 		Example: "  picket backup list s3://backups/picket orders",
 		Args:    requireArguments(1, 2),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, arguments []string) error {
 			if len(arguments) == 0 && label == "" {
 				return flags.listSeries(command, backups)
 			}
-			return flags.listPoints(command, backups, catalog.Reference{Name: strings.Join(arguments, ""), Label: label})
+			return flags.listIntervals(command, backups, catalog.Reference{Name: strings.Join(arguments, ""), Label: label})
 		}),
 	}
 	addSnapshotFlag(command, &label)
@@ -42,6 +42,7 @@ GAP is the time until the next point. A restore to a time within it gives the po
 }
 
 func (f *backupFlags) listSeries(command *cobra.Command, backups *archive.Archive) error {
+	logs := backups.NewLogReader()
 	summaries, err := mapSeries(command, backups, func(series archive.Series) seriesSummary {
 		points, err := series.ListPoints(command.Context())
 		if len(points) == 0 {
@@ -52,7 +53,11 @@ func (f *backupFlags) listSeries(command *cobra.Command, backups *archive.Archiv
 		if err != nil {
 			return seriesSummary{backupSubject: newBackupSubject("", err)}
 		}
-		return seriesSummary{newBackupSubject(manifest.Name, nil), len(points), points[0].Time, newest.Summary}
+		intervals, err := logs.ListIntervals(command.Context(), series, []archive.Point{newest})
+		for _, interval := range intervals {
+			newest.Time, newest.Size = interval.EndTime, interval.Size
+		}
+		return seriesSummary{newBackupSubject(manifest.Name, err), len(points), points[0].Time, newest.Summary}
 	})
 	if err != nil {
 		return err
@@ -70,26 +75,30 @@ func (f *backupFlags) listSeries(command *cobra.Command, backups *archive.Archiv
 	})
 }
 
-func (f *backupFlags) listPoints(command *cobra.Command, backups *archive.Archive, source catalog.Reference) error {
+func (f *backupFlags) listIntervals(command *cobra.Command, backups *archive.Archive, source catalog.Reference) error {
 	if err := source.ValidateNames(); err != nil {
 		return err
 	}
-	points, err := backups.GetSeries(source.GetLockName()).ListPoints(command.Context())
-	switch {
-	case err != nil:
+	series := backups.GetSeries(source.GetLockName())
+	points, err := series.ListPoints(command.Context())
+	if err != nil {
 		return err
-	case len(points) == 0:
+	} else if len(points) == 0 {
 		return fmt.Errorf("the backup has no restore point of %v", source)
-	case f.isJSON:
-		return printJSON(command.OutOrStdout(), points)
 	}
-	rows := []string{"TIME\tSIZE\tGAP"}
-	for index, point := range points {
+	intervals, err := series.NewLogReader().ListIntervals(command.Context(), series, points)
+	if err != nil {
+		return err
+	} else if f.isJSON {
+		return printJSON(command.OutOrStdout(), intervals)
+	}
+	rows := []string{"FROM\tTO\tSIZE\tGAP"}
+	for index, interval := range intervals {
 		gap := "-"
-		if index+1 < len(points) {
-			gap = points[index+1].Time.Sub(point.Time).Round(100 * time.Millisecond).String()
+		if index+1 < len(intervals) {
+			gap = intervals[index+1].Time.Sub(interval.EndTime).Round(time.Millisecond).String()
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s", archive.FormatTime(point.Time), formatPointSize(point.Summary), gap))
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", archive.FormatTime(interval.Time), archive.FormatTime(interval.EndTime), formatPointSize(interval.Summary), gap))
 	}
 	return printTable(command.OutOrStdout(), rows)
 }

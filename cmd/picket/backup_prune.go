@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/pumice-fleetworks/picket/internal/backup"
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 )
 
@@ -25,6 +26,7 @@ stays unless the database has been deleted for that long. It is safe beside a ru
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
 			cutoff := time.Now().Add(-retention)
+			regroupErr := backup.RegroupBundles(command.Context(), backups, archive.Regrouping{Cutoff: cutoff, ExpiryTime: cutoff})
 			results, err := mapSeries(command, backups, func(series archive.Series) pruneResult {
 				pruned, err := series.Prune(command.Context(), cutoff, "")
 				return pruneResult{newBackupSubject(pruned.Name, err), pruned.ObjectCount}
@@ -32,7 +34,7 @@ stays unless the database has been deleted for that long. It is safe beside a ru
 			if err != nil {
 				return err
 			}
-			results = slices.DeleteFunc(results, func(result pruneResult) bool { return result == pruneResult{} })
+			results = slices.DeleteFunc(append(results, pruneResult{backupSubject: newBackupSubject("", regroupErr)}), func(result pruneResult) bool { return result == pruneResult{} })
 			return printBackupResults(command, flags, results, func() error {
 				objectCount := 0
 				for _, result := range results {

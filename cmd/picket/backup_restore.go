@@ -29,7 +29,7 @@ type restoreResult struct {
 	backupSubject
 	// Status is "restored", "skipped" or "failed".
 	Status string `json:"status"`
-	// Time is that of the restore point.
+	// Time is that of the restored state.
 	Time time.Time `json:"time,omitzero"`
 	Size uint64    `json:"size_bytes"`
 }
@@ -39,7 +39,7 @@ func newBackupRestoreCommand(parent *backupFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore URL (NAME | --all)",
 		Short: "Restore databases to the cluster, or one to a SQLite file",
-		Long: `Restore the last restore point at or before --at, or else the newest state, also of a deleted database.
+		Long: `Restore the last state that the backup has at or before --at, or else the newest state, also of a deleted database.
 Each database is verified, and then appears whole or not at all. Under its own name it also
 regains the snapshots that it had at that time. $TMPDIR needs room for twice the largest database.
 
@@ -152,7 +152,7 @@ func (r *restoreReporter) addResult(state backup.State, isSkipped bool, err erro
 	r.stopProgress()
 	result := restoreResult{backupSubject: newBackupSubject(state.Source.GetLockName(), err), Status: "failed"}
 	if state.Err == nil {
-		result.Time, result.Size = state.Manifest.Time, state.Manifest.Position.Size
+		result.Time, result.Size = state.Time, state.Position.Size
 	}
 	var line string
 	switch {
@@ -172,14 +172,14 @@ func (r *restoreReporter) addResult(state backup.State, isSkipped bool, err erro
 }
 
 func (r *restoreReporter) describeRestore(state backup.State) string {
-	line := fmt.Sprintf("Restored %v as of %s", state.Source, archive.FormatTime(state.Manifest.Time))
+	line := fmt.Sprintf("Restored %v as of %s", state.Source, archive.FormatTime(state.Time))
 	if !state.DeletionTime.IsZero() {
 		line += " (its last state before its deletion)"
 	}
 	if destination := cmp.Or(r.flags.outputPath, r.flags.destinationName); destination != "" {
 		line += fmt.Sprintf(" to %q", destination)
 	}
-	return line + ": " + humanize.IBytes(state.Manifest.Position.Size)
+	return line + ": " + humanize.IBytes(state.Position.Size)
 }
 
 func (r *restoreReporter) printSummary() error {

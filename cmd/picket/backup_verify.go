@@ -18,11 +18,15 @@ func newBackupVerifyCommand(flags *backupFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify URL",
 		Short: "Find missing, truncated and altered objects",
-		Long: `Download and check every object that a restore point needs. Damage sets exit status 1.
+		Long: `Download and check every object that a restore needs. Damage sets exit status 1.
 "picket backup create --full --prefix NAME" then gives that database an intact point.`,
 		Example: "  picket backup verify s3://backups/picket",
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
+			bundleProblems, err := backups.VerifyBundles(command.Context())
+			if err != nil {
+				return err
+			}
 			results, err := mapSeries(command, backups, func(series archive.Series) verificationResult {
 				verified, err := series.Verify(command.Context())
 				return verificationResult{newBackupSubject(verified.Name, errors.Join(append(verified.Problems, err)...)), verified.PointCount}
@@ -31,6 +35,10 @@ func newBackupVerifyCommand(flags *backupFlags) *cobra.Command {
 				return err
 			}
 			results = slices.DeleteFunc(results, func(result verificationResult) bool { return result == verificationResult{} })
+			seriesCount := len(results)
+			for _, problem := range bundleProblems {
+				results = append(results, verificationResult{backupSubject: newBackupSubject("", problem)})
+			}
 			return printBackupResults(command, flags, results, func() error {
 				var intactCount, pointCount int
 				for _, result := range results {
@@ -38,7 +46,7 @@ func newBackupVerifyCommand(flags *backupFlags) *cobra.Command {
 						intactCount, pointCount = intactCount+1, pointCount+result.PointCount
 					}
 				}
-				command.Printf("Verified %d of %d databases and snapshots, with %d restore points\n", intactCount, len(results), pointCount)
+				command.Printf("Verified %d of %d databases and snapshots, with %d restore points\n", intactCount, seriesCount, pointCount)
 				return nil
 			})
 		}),

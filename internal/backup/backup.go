@@ -1,5 +1,5 @@
 // Package backup copies the databases of a cluster to an archive, once or continuously, and restores them.
-// It reads like any reader without a lease, so no commit waits for it or for the bucket.
+// It reads like any reader without a lease, and owners forward records only after their commit, so no commit waits for it or for the bucket.
 package backup
 
 import (
@@ -45,6 +45,8 @@ type target struct {
 	listTime time.Time
 	// history is that of the cluster after the listing.
 	history *placement.History
+	// logStartTime is that of archive.Writer.
+	logStartTime time.Time
 }
 
 // PassResult is the outcome of the block pass of one database or snapshot.
@@ -55,10 +57,10 @@ type PassResult struct {
 	Err error
 	// previousTime is that of the newest point before the pass, or zero.
 	previousTime time.Time
-	// The archive has the content at position, with every commit from before stateTime.
-	position  wire.Position
-	stateTime time.Time
-	history   placement.HistoryPosition
+	// The archive has the content at position, with every commit from before stateTime, and none from after positionTime.
+	position                wire.Position
+	stateTime, positionTime time.Time
+	history                 placement.HistoryPosition
 }
 
 // MapInParallel returns the results of convert for all inputs, in their order.
@@ -109,7 +111,7 @@ func (c *Copier) listTargets(ctx context.Context) (targets []target, states []wi
 		}
 		series := c.Archive.GetSeries(state.Name)
 		if isListed[series.ID] = true; c.isSelected(state.Name) {
-			targets = append(targets, target{series, state.Name, state.Last, listTime, history})
+			targets = append(targets, target{series: series, name: state.Name, position: state.Last, listTime: listTime, history: history})
 		}
 	}
 	stored, err := c.Archive.ListSeries(ctx)
@@ -125,7 +127,7 @@ func (c *Copier) isSelected(name string) bool { return strings.HasPrefix(name, c
 
 func (c *Copier) runPass(ctx context.Context, copied target) (result PassResult) {
 	for range maxPassAttemptCount {
-		result = PassResult{Name: copied.name, Upload: archive.Unchanged, position: copied.position, stateTime: copied.listTime, history: copied.history.GetPosition()}
+		result = PassResult{Name: copied.name, Upload: archive.Unchanged, position: copied.position, stateTime: copied.listTime, positionTime: time.Now(), history: copied.history.GetPosition()}
 		if result.Err = c.attemptPass(ctx, copied, &result); !errors.Is(result.Err, archive.ErrConflict) && !errors.Is(result.Err, quorum.ErrPinLost) {
 			break
 		}
@@ -139,6 +141,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 	if err != nil {
 		return err
 	}
+	writer.LogStartTime = copied.logStartTime
 	newest := writer.Newest
 	hasState := newest != nil && newest.Position.Exists && c.isSelected(newest.Name)
 	if hasState {
@@ -149,7 +152,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 	}
 	result.position, result.stateTime = wire.Position{}, time.Now()
 	err = c.Catalog.ScanBlocks(ctx, catalog.ParseLockName(result.Name), func(source volume.BlockScanner) error {
-		result.position = source.GetPosition()
+		result.position, result.positionTime = source.GetPosition(), time.Now()
 		state, err := c.Catalog.FetchLockState(ctx, result.Name)
 		if err != nil && !errors.Is(err, quorum.ErrNotFound) {
 			return err

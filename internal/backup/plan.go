@@ -12,35 +12,33 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 )
 
-// State is the restore point that has been selected for a database or snapshot.
+// State is the state that has been selected for a database or snapshot.
 type State struct {
 	series archive.Series
 	// Err says why no point could be selected. The other fields are then unset.
-	Err                 error
-	Manifest            *archive.Manifest
+	Err error
+	*archive.State
 	Source, Destination catalog.Reference
-	// DeletionTime is zero unless this is the last state before a deletion.
-	DeletionTime time.Time
 }
 
 // Plan is a state, followed by those of the snapshots that are restored after it.
 type Plan []State
 
-func findState(ctx context.Context, series archive.Series, limit *time.Time) State {
+func findState(ctx context.Context, logs *archive.LogReader, series archive.Series, limit *time.Time) State {
 	state := State{series: series}
-	if state.Manifest, state.DeletionTime, state.Err = series.FindState(ctx, limit); state.Err == nil {
-		state.Source = catalog.ParseLockName(state.Manifest.Name)
+	if state.State, state.Err = logs.FindState(ctx, series, limit); state.Err == nil {
+		state.Source = catalog.ParseLockName(state.Name)
 		state.Destination = state.Source
 	}
 	return state
 }
 
-// FindState selects the last point of source at or before limit. If limit is nil, it selects the newest state, also of a deleted database.
+// FindState selects the last state of source at or before limit. If limit is nil, it selects the newest state, also of a deleted database.
 func FindState(ctx context.Context, backups *archive.Archive, source catalog.Reference, limit *time.Time) (State, error) {
-	state := findState(ctx, backups.GetSeries(source.GetLockName()), limit)
+	series := backups.GetSeries(source.GetLockName())
+	state := findState(ctx, series.NewLogReader(), series, limit)
 	if state.Err == nil && limit != nil && !state.DeletionTime.IsZero() {
-		return state, fmt.Errorf("%v had been deleted by %s; its last earlier restore point is %s",
-			source, archive.FormatTime(state.DeletionTime), archive.FormatTime(state.Manifest.Time))
+		return state, fmt.Errorf("%v had been deleted by %s; an earlier time restores it", source, archive.FormatTime(state.DeletionTime))
 	} else if state.Err != nil {
 		return state, fmt.Errorf("%v: %w", source, state.Err)
 	}
@@ -54,7 +52,7 @@ func PlanWithSnapshots(ctx context.Context, backups *archive.Archive, database S
 	}
 	all, err := backups.ListSeries(ctx)
 	snapshots := slices.DeleteFunc(all, func(series archive.Series) bool { return !series.IsSnapshotOf(database.series) })
-	states, _ := findExistingStates(ctx, snapshots, limit)
+	states, _ := findExistingStates(ctx, database.series.NewLogReader(), snapshots, limit)
 	return append(Plan{database}, states...), err
 }
 
@@ -67,7 +65,7 @@ func PlanAll(ctx context.Context, backups *archive.Archive, limit *time.Time) (p
 	}
 	// In this order, snapshots follow their database.
 	slices.SortFunc(all, func(a, b archive.Series) int { return strings.Compare(a.ID, b.ID) })
-	states, deletedCount := findExistingStates(ctx, all, limit)
+	states, deletedCount := findExistingStates(ctx, backups.NewLogReader(), all, limit)
 	for _, state := range states {
 		if last := len(plans) - 1; last >= 0 && state.series.IsSnapshotOf(plans[last][0].series) {
 			plans[last] = append(plans[last], state)
@@ -82,8 +80,8 @@ func PlanAll(ctx context.Context, backups *archive.Archive, limit *time.Time) (p
 }
 
 // findExistingStates keeps the states whose selection has failed.
-func findExistingStates(ctx context.Context, all []archive.Series, limit *time.Time) (states []State, deletedCount int) {
-	for _, state := range MapInParallel(all, func(series archive.Series) State { return findState(ctx, series, limit) }) {
+func findExistingStates(ctx context.Context, logs *archive.LogReader, all []archive.Series, limit *time.Time) (states []State, deletedCount int) {
+	for _, state := range MapInParallel(all, func(series archive.Series) State { return findState(ctx, logs, series, limit) }) {
 		if state.Err == nil && !state.DeletionTime.IsZero() {
 			deletedCount++
 		} else if !errors.Is(state.Err, archive.ErrNoPoint) {

@@ -8,21 +8,17 @@ import (
 	"os"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 )
 
-// temporarySpaceDivisor leaves room for the spill file of an overwrite, which is as large as the extracted file, and for other programs.
-const temporarySpaceDivisor = 3
-
 // RestoreFile writes state to a SQLite file, which appears complete and durable or not at all.
 func RestoreFile(ctx context.Context, state State, path string, overwrites bool, progress *catalog.Progress) error {
-	progress.AddTotal(state.Manifest.GetDownloadSize())
+	progress.AddTotal(state.GetDownloadSize())
 	return catalog.WriteDatabaseFile(path, overwrites, func(file *os.File) error {
-		return state.series.Extract(ctx, state.Manifest, file, progress.AddCompleted)
+		return state.Extract(ctx, file, progress.AddCompleted)
 	})
 }
 
@@ -47,11 +43,10 @@ func (r *Restorer) RestoreAll(ctx context.Context, plans []Plan) error {
 	if err := r.Catalog.CheckReachable(ctx); err != nil {
 		return err
 	}
-	var fileSystem unix.Statfs_t
-	if err := unix.Statfs(volume.FindTemporaryDirectory(), &fileSystem); err != nil {
-		return fmt.Errorf("temporary directory %q: %w", volume.FindTemporaryDirectory(), err)
+	var err error
+	if r.temporarySize, err = measureTemporarySpace(); err != nil {
+		return err
 	}
-	r.temporarySize = int64(fileSystem.Bavail) * fileSystem.Bsize / temporarySpaceDivisor
 	r.temporarySpace = semaphore.NewWeighted(r.temporarySize)
 	for _, plan := range plans {
 		for _, state := range plan {
@@ -77,7 +72,7 @@ func (s State) countWork() int64 {
 	if s.Err != nil {
 		return 0
 	}
-	return s.Manifest.GetDownloadSize() + catalog.LoadPassCount*int64(s.Manifest.Position.Size)
+	return s.GetDownloadSize() + catalog.LoadPassCount*int64(s.Position.Size)
 }
 
 func (r *Restorer) restoreState(ctx context.Context, state State) (isSkipped bool, err error) {
@@ -88,23 +83,22 @@ func (r *Restorer) restoreState(ctx context.Context, state State) (isSkipped boo
 		r.Progress.AddCompleted(state.countWork())
 		return isSkipped, err
 	}
-	size := int64(state.Manifest.Position.Size)
+	size := int64(state.Position.Size)
 	if err := r.temporarySpace.Acquire(ctx, min(size, r.temporarySize)); err != nil {
 		return false, err
 	}
 	defer r.temporarySpace.Release(min(size, r.temporarySize))
-	file, err := os.CreateTemp(volume.FindTemporaryDirectory(), "picket-restore-")
+	file, err := createTemporaryFile()
 	if err != nil {
 		return false, err
 	}
 	defer func() { _ = file.Close() }()
-	if err := os.Remove(file.Name()); err != nil {
+	if err := state.Extract(ctx, file, r.Progress.AddCompleted); err != nil {
 		return false, err
 	}
-	if err := state.series.Extract(ctx, state.Manifest, file, r.Progress.AddCompleted); err != nil {
-		return false, err
-	}
-	return false, r.Catalog.LoadContent(ctx, state.Destination, io.NewSectionReader(file, 0, size), r.Overwrites, r.Progress)
+	finalSize := int64(state.Position.Size)
+	r.Progress.AddTotal(catalog.LoadPassCount * (finalSize - size))
+	return false, r.Catalog.LoadContent(ctx, state.Destination, io.NewSectionReader(file, 0, finalSize), r.Overwrites, r.Progress)
 }
 
 // checkDestination spares a refused or repeated restore its download. It takes no
@@ -112,7 +106,7 @@ func (r *Restorer) restoreState(ctx context.Context, state State) (isSkipped boo
 func (r *Restorer) checkDestination(ctx context.Context, state State) (isSkipped bool, err error) {
 	err = r.Catalog.ScanBlocks(ctx, state.Destination, func(current volume.BlockScanner) (err error) {
 		if isSkipped = state.Destination.Label != ""; !isSkipped && r.SkipsRestored {
-			isSkipped, err = state.Manifest.MatchesSource(ctx, current)
+			isSkipped, err = state.MatchesSource(ctx, current)
 		}
 		if size := current.GetSize(); err == nil && !isSkipped && size > 0 {
 			err = fmt.Errorf("%w: %v has %d bytes", catalog.ErrExists, state.Destination, size)

@@ -15,15 +15,22 @@ import (
 const (
 	// comparedSizePerSecond spaces the passes of a database by its size, because each compares all of its checksums.
 	comparedSizePerSecond = 64 << 20
+	minPassInterval       = time.Second
 	maxPassInterval       = 15 * time.Minute
 	// maxBackoffShift gives a failing database a pass every 160 s.
 	maxBackoffShift = 5
-	// idlePassInterval spaces the passes of an idle database, which only check the age of its base.
+	// idlePassInterval spaces the passes of a database whose log is complete. For an idle one they only check the age of its base.
 	idlePassInterval = 24 * time.Hour
+	// A database also gets a pass when its log exceeds both its own size and minLogSize. That bounds the time of a restore.
+	minLogSize = 64 << 20
+	// foreignChainLifetime is the time for which a service remembers the records of a database that is not in its share.
+	foreignChainLifetime = 10 * time.Minute
 )
 
 // schedule tracks which of a service's targets need a pass. It is safe for concurrent use.
 type schedule struct {
+	chains *chainTable
+
 	// mutex guards the schedule and its entries.
 	mutex sync.Mutex
 	// entries is indexed by the ID of the series.
@@ -31,6 +38,8 @@ type schedule struct {
 	// listTime is the start of the latest listing that has succeeded.
 	listTime time.Time
 	roundErr error
+	// logStartTime is the end of the latest damaged bundle, or the Unix epoch.
+	logStartTime time.Time
 
 	passCount, failureCount, copiedSize uint64
 }
@@ -43,15 +52,36 @@ type scheduleEntry struct {
 	passTime     time.Time
 	passPosition wire.Position
 	passHistory  placement.HistoryPosition
-	isRunning    bool
-	hasSucceeded bool
+	// positionTime is when that pass had found passPosition.
+	positionTime time.Time
+	// passLogStartTime is the logStartTime of the latest pass.
+	passLogStartTime time.Time
+	isRunning        bool
+	hasSucceeded     bool
 	// failureCount is the number of passes since the latest that has succeeded.
 	failureCount int
 }
 
-func (e *scheduleEntry) isCurrent() bool {
-	return e.hasSucceeded && e.failureCount == 0 && e.position == e.passPosition &&
-		archive.IsLosslessSince(e.history, e.passHistory) && time.Since(e.passTime) < idlePassInterval
+// compareLog advances currentTime. log follows the latest pass, and has had forwardTimeout to get the records of the listing.
+func (e *scheduleEntry) compareLog(log chain) (needsPass bool) {
+	if !e.hasSucceeded || !archive.IsLosslessSince(e.history, e.passHistory) {
+		return true
+	}
+	// A log or a pass that is ahead of the listing must also be later. Otherwise the cluster has lost its end.
+	isAhead := e.position.Exists && log.last.LSN > e.position.LSN && (log.lastTime.After(e.listTime) || e.currentTime.After(e.listTime))
+	isComplete := isAhead || log.last == archive.GetMark(e.position)
+	if log.lastTime.After(e.currentTime) {
+		e.currentTime = log.lastTime
+	}
+	if isComplete && e.listTime.After(e.currentTime) {
+		e.currentTime = e.listTime
+	}
+	return !isComplete || e.failureCount > 0 || log.size > max(e.position.Size, minLogSize) ||
+		time.Since(e.passTime) >= idlePassInterval || !e.passLogStartTime.Equal(e.logStartTime)
+}
+
+func (e *scheduleEntry) canStartPass() bool {
+	return !e.isRunning && time.Since(e.passTime) >= max(e.getInterval(), minPassInterval)
 }
 
 func (e *scheduleEntry) getInterval() time.Duration {
@@ -66,23 +96,47 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entries := make(map[string]*scheduleEntry, len(targets))
+	isAssigned := make(map[string]bool, len(targets))
 	for _, listed := range targets {
+		listed.logStartTime, isAssigned[listed.name] = s.logStartTime, true
 		entry := s.entries[listed.series.ID]
 		if entry == nil {
 			entry = &scheduleEntry{currentTime: s.listTime}
 		}
 		entries[listed.series.ID], entry.target = entry, listed
-		switch {
-		case entry.isRunning:
-		case entry.isCurrent():
-			entry.currentTime = listTime
-		case time.Since(entry.passTime) >= entry.getInterval():
+		needsPass := entry.compareLog(s.findLog(entry))
+		if needsPass && entry.canStartPass() {
 			dueEntries = append(dueEntries, entry)
 		}
 	}
 	s.entries, s.listTime = entries, listTime
-	slices.SortStableFunc(dueEntries, func(a, b *scheduleEntry) int { return a.passTime.Compare(b.passTime) })
-	return dueEntries
+	s.chains.deleteChains(listTime.Add(-foreignChainLifetime), isAssigned)
+	return sortByPassTime(dueEntries)
+}
+
+// listEntriesWithGaps returns the entries that are due without a listing, because records have arrived that do not follow their log.
+func (s *schedule) listEntriesWithGaps() (dueEntries []*scheduleEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	startTime := time.Now().Add(-forwardTimeout)
+	for _, entry := range s.entries {
+		if entry.hasSucceeded && entry.failureCount == 0 && s.chains.hasChainBeyond(entry.name, s.findLog(entry).last.LSN, startTime) && entry.canStartPass() {
+			// The listed position is outdated, and must not pass for that of the newest point.
+			entry.position.LSN = 0
+			dueEntries = append(dueEntries, entry)
+		}
+	}
+	return sortByPassTime(dueEntries)
+}
+
+func sortByPassTime(entries []*scheduleEntry) []*scheduleEntry {
+	slices.SortStableFunc(entries, func(a, b *scheduleEntry) int { return a.passTime.Compare(b.passTime) })
+	return entries
+}
+
+// findLog returns the chain that follows the latest successful pass.
+func (s *schedule) findLog(entry *scheduleEntry) chain {
+	return s.chains.findChain(entry.name, archive.GetMark(entry.passPosition), entry.positionTime.Add(forwardTimeout))
 }
 
 func (s *schedule) listTargets() (targets []target) {
@@ -97,7 +151,7 @@ func (s *schedule) listTargets() (targets []target) {
 func (s *schedule) startPass(entry *scheduleEntry) target {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry.isRunning, entry.passTime = true, time.Now()
+	entry.isRunning, entry.passTime, entry.passLogStartTime = true, time.Now(), entry.logStartTime
 	return entry.target
 }
 
@@ -107,7 +161,8 @@ func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 	entry.isRunning = false
 	if result.Err == nil {
 		entry.hasSucceeded, entry.failureCount, entry.currentTime, entry.passPosition = true, 0, result.stateTime, result.position
-		entry.passHistory = result.history
+		entry.passHistory, entry.positionTime = result.history, result.positionTime
+		s.chains.trimChains(result.Name, result.stateTime)
 		s.passCount++
 		s.copiedSize += result.Size
 		return
@@ -118,6 +173,15 @@ func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 	}
 	entry.failureCount++
 	s.failureCount++
+}
+
+// requirePoints gives every database a point after damageTime, so that its restore needs no bundle up to then.
+func (s *schedule) requirePoints(damageTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if damageTime.After(s.logStartTime) && damageTime.Before(time.Now()) {
+		s.logStartTime = damageTime
+	}
 }
 
 func (s *schedule) countFailure() {
@@ -139,7 +203,7 @@ func (s *Service) ListSamples(context.Context) ([]metrics.Sample, error) {
 	state := &s.schedule
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
-	lag := time.Since(state.listTime)
+	lag := max(time.Since(state.listTime), time.Since(s.collector.getStoredTime()))
 	databaseCount := 0
 	for _, entry := range state.entries {
 		if lag = max(lag, time.Since(entry.currentTime)); entry.name != "" {
@@ -152,5 +216,8 @@ func (s *Service) ListSamples(context.Context) ([]metrics.Sample, error) {
 		{Name: "passes", Value: float64(state.passCount)},
 		{Name: "failures", Value: float64(state.failureCount)},
 		{Name: "copied_bytes", Value: float64(state.copiedSize)},
+		{Name: "log_records", Value: float64(s.collector.recordCount.Load())},
+		{Name: "log_bundles", Value: float64(s.collector.bundleCount.Load())},
+		{Name: "log_refusals", Value: float64(s.collector.refusalCount.Load())},
 	}, state.roundErr
 }

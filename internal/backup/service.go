@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,12 +20,13 @@ import (
 )
 
 const (
-	// A round lists all databases, and starts the passes of those that have changed.
+	// A round lists all databases, and starts the passes of those whose commits the log lacks.
 	minRoundInterval         = 5 * time.Second
 	roundIntervalPerDatabase = time.Millisecond
 	// maxPassRate is the passes per second of all services together. A small pass uploads four objects.
-	maxPassRate      = 40
-	maxPruneInterval = time.Hour
+	maxPassRate = 40
+	// forwardTimeout is the time after which a committed record that has not arrived counts as missing.
+	forwardTimeout = 5 * wire.ForwardInterval
 )
 
 // Service keeps a backup current, and prunes it. The services of one archive and prefix divide the databases.
@@ -33,19 +36,29 @@ type Service struct {
 	retention time.Duration
 	logger    *slog.Logger
 	schedule  schedule
+	receiver  Receiver
+	collector *collector
+	// announcements is notified after each that has succeeded.
+	announcements chan struct{}
+	// databaseCount and isFirstMember are from the latest round.
+	databaseCount atomic.Int64
+	isFirstMember atomic.Bool
 
-	passSlots   *semaphore.Weighted
-	passLimiter *rate.Limiter
-	tasks       sync.WaitGroup
+	passSlots                   *semaphore.Weighted
+	passLimiter, regroupLimiter *rate.Limiter
+	tasks                       sync.WaitGroup
 }
 
 // NewService returns a service that keeps restore points for retention.
-func NewService(copier Copier, retention time.Duration, logger *slog.Logger) *Service {
-	return &Service{
-		copier: copier, retention: retention, logger: logger,
-		schedule:  schedule{listTime: time.Now(), roundErr: errors.New("the service has not listed the databases yet")},
-		passSlots: semaphore.NewWeighted(parallelism), passLimiter: rate.NewLimiter(maxPassRate, maxPassRate),
+func NewService(copier Copier, receiver Receiver, retention time.Duration, logger *slog.Logger) *Service {
+	s := &Service{
+		copier: copier, receiver: receiver, announcements: make(chan struct{}, 1), retention: retention, logger: logger,
+		schedule:  schedule{listTime: time.Now(), logStartTime: time.UnixMicro(0), roundErr: errors.New("the service has not listed the databases yet")},
+		passSlots: semaphore.NewWeighted(parallelism), passLimiter: rate.NewLimiter(maxPassRate, maxPassRate), regroupLimiter: rate.NewLimiter(maxRegroupRate, 1),
 	}
+	s.collector = newCollector(&copier, func(err error) { s.reportFailure(context.Background(), "upload of the log has failed", err) })
+	s.schedule.chains = &s.collector.chains
+	return s
 }
 
 // Run outlasts outages of the cluster and the bucket. It returns once ctx has ended, or if the service may not take a lease.
@@ -54,10 +67,12 @@ func (s *Service) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.tasks.Go(func() { s.runPrunes(ctx) })
+	s.tasks.Go(func() { s.runRegroupings(ctx) })
+	s.tasks.Go(func() { s.runReceiver(ctx) })
 	group := newServiceGroup(&s.copier)
 	for {
 		err := group.runAsMember(ctx, func(member string, checkLease func() error) error {
-			s.logger.Info("backup service is running", "lease", member, "retention", s.retention)
+			s.logger.Info("backup service is running", "lease", member, "retention", s.retention, "address", s.receiver.listener.Addr())
 			return s.runRounds(ctx, group, member, checkLease)
 		})
 		if errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.ErrInvalidName) {
@@ -70,24 +85,42 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) runRounds(ctx context.Context, group serviceGroup, member string, checkLease func() error) error {
-	for {
+	s.collector.member.Store(&member)
+	memberCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.startAnnouncements(memberCtx, wire.BackupService{Group: group.namePrefix, Member: member, NamePrefix: s.copier.Prefix})
+	for wasDescriptorMissing := false; ; {
 		startTime := time.Now()
 		targets, states, err := s.copier.listTargets(ctx)
 		if err == nil {
 			// Objects below a removed descriptor, as on an unmounted file system, could never be restored.
-			err = s.copier.Archive.CheckDescriptor(ctx)
+			if err = s.copier.Archive.CheckDescriptor(ctx); wasDescriptorMissing {
+				s.collector.chains.deleteChains(time.Now().Add(maxRecordAge), nil)
+			}
+			wasDescriptorMissing = err != nil
 		}
 		if err := checkLease(); errors.Is(err, quorum.ErrFailed) {
 			return err
 		}
 		endTime := time.Now().Add(max(minRoundInterval, time.Duration(len(states))*roundIntervalPerDatabase))
 		if s.finishRound(ctx, err); err == nil {
+			if err := clock.Sleep(ctx, forwardTimeout); err != nil {
+				return err
+			}
 			members := group.listMembers(states, member)
 			s.passLimiter.SetLimit(maxPassRate / rate.Limit(len(members)))
+			s.regroupLimiter.SetLimit(maxRegroupRate / rate.Limit(len(members)))
+			s.databaseCount.Store(int64(len(targets)))
+			s.isFirstMember.Store(member == slices.Min(members))
 			s.startPasses(ctx, s.schedule.updateTargets(selectShare(targets, members, member), startTime), endTime)
 		}
-		if err := clock.Sleep(ctx, time.Until(endTime)); err != nil {
-			return err
+		for time.Now().Before(endTime) && clock.Sleep(ctx, min(time.Until(endTime), forwardTimeout/2)) == nil {
+			if err == nil {
+				s.startPasses(ctx, s.schedule.listEntriesWithGaps(), endTime)
+			}
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
 		}
 	}
 }
@@ -117,15 +150,10 @@ func (s *Service) startPasses(ctx context.Context, dueEntries []*scheduleEntry, 
 	}
 }
 
-func (s *Service) runPrunes(ctx context.Context) {
-	for delay := minRoundInterval; clock.Sleep(ctx, delay) == nil; delay = min(max(s.retention/8, minRoundInterval), maxPruneInterval) {
-		MapInParallel(s.schedule.listTargets(), func(pruned target) error {
-			_, err := pruned.series.Prune(ctx, time.Now().Add(-s.retention), s.copier.Prefix)
-			if err != nil && ctx.Err() == nil {
-				s.schedule.countFailure()
-				s.logger.Warn("prune has failed", "error", err)
-			}
-			return err
-		})
+// reportFailure does nothing if err is nil or ctx has ended.
+func (s *Service) reportFailure(ctx context.Context, message string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.schedule.countFailure()
+		s.logger.Warn(message, "error", err)
 	}
 }

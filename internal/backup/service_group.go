@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
@@ -54,8 +52,10 @@ func (g serviceGroup) listMembers(states []wire.LockState, self string) []string
 // selectShare uses rendezvous hashing, so a member that joins or leaves moves only its own share.
 func selectShare(targets []target, members []string, self string) []target {
 	return slices.DeleteFunc(targets, func(assigned target) bool {
+		// An owner knows only the name, and the series of a deleted database has none.
+		key := cmp.Or(assigned.name, assigned.series.ID)
 		return self != slices.MaxFunc(members, func(a, b string) int {
-			return cmp.Compare(xxh3.HashString(assigned.series.ID+a), xxh3.HashString(assigned.series.ID+b))
+			return cmp.Compare(wire.RankBackupMember(key, a), wire.RankBackupMember(key, b))
 		})
 	})
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
@@ -39,4 +41,12 @@ func (n *Node) answerReportRequest(peer *transport.Peer, request *wire.GetNodeRe
 		report.Activity.Databases = n.clientReports.ListDatabases(peer, query)
 	}
 	return &report
+}
+
+func (n *Node) addBackupService(peer *transport.Peer, request *wire.AnnounceBackup, uptime time.Duration) (*wire.Revocations, error) {
+	revocations := &wire.Revocations{}
+	if encode := n.options.EncodeRevocations; encode != nil {
+		revocations.Encoded = encode(peer.NamePrefix)
+	}
+	return revocations, n.backupServices.AddService(peer, request.Service, uptime)
 }

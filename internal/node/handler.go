@@ -103,7 +103,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
 	case *wire.AnnounceBackup:
-		c.queueReply(nil, n.backupServices.AddService(peer, request.Service, c.startUptime))
+		c.replyInBackground(func() (wire.Message, error) { return n.addBackupService(peer, request, c.startUptime) })
 	case *wire.ListBackupServices:
 		c.queueReply(n.backupServices.ListServices(peer, c.startUptime), nil)
 	case *wire.GetLatencies:

@@ -51,6 +51,8 @@ type Options struct {
 	Monitors   []transport.Endpoint
 	// MonitorChanges has a buffer, and delivers each later value of Monitors. It may be nil.
 	MonitorChanges <-chan []transport.Endpoint
+	// EncodeRevocations is security.RevocationList.EncodeForPrefix. It may be nil.
+	EncodeRevocations func(namePrefix string) []byte
 	// WatermarkMemory is that of diskhistory.Options.
 	WatermarkMemory *diskhistory.WatermarkMemory
 	// Seed determines the boot ID. It must differ between processes, restarts included.

@@ -80,6 +80,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		},
 		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0), RepairRate: configuration.RepairMiBPerSecond << 20, ScrubRate: configuration.ScrubMiBPerSecond << 20},
 		Monitors:           configuration.ListMonitorEndpoints(),
+		EncodeRevocations:  revocations.EncodeForPrefix,
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },
 		OnFatalError:       func(err error) { channels.TrySend(failures, err) },
 	}

@@ -33,6 +33,11 @@ func (p *Peer) CanAccess(name string) bool {
 	return hasPrefix && (suffix == "" || suffix[0] == '/' || p.endsWithSeparator())
 }
 
+// CanAccessSome reports whether p may use any name that starts with namePrefix.
+func (p *Peer) CanAccessSome(namePrefix string) bool {
+	return strings.HasPrefix(p.NamePrefix, namePrefix) || p.CanAccess(namePrefix)
+}
+
 func (p *Peer) endsWithSeparator() bool {
 	return strings.IndexByte(prefixSeparators, p.NamePrefix[len(p.NamePrefix)-1]) >= 0
 }
@@ -107,8 +112,8 @@ func ParsePeer(certificate *x509.Certificate) (Peer, error) {
 // ParseIdentity is the inverse of Peer.GetURI.
 func ParseIdentity(identity string) (Peer, error) {
 	uri, err := url.Parse(identity)
-	if err != nil {
-		return Peer{}, err
+	if err != nil || uri.Scheme != identityScheme {
+		return Peer{}, fmt.Errorf("identity is %q, expected a URI with scheme %s", identity, identityScheme)
 	}
 	query, err := url.ParseQuery(uri.RawQuery)
 	var nodeID uint64

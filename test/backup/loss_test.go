@@ -9,24 +9,29 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
+// loseAllNodes empties them, and accepts the loss.
+func (s *site) loseAllNodes() {
+	for _, node := range s.ListNodes() {
+		node.Kill()
+		node.Wipe()
+	}
+	_, err := s.RunPicket("cluster", "up", "--detach", "--dir", s.Directory, "--timeout", "1s")
+	require.ErrorContains(s.t, err, "not ready")
+	for _, arguments := range [][]string{{"node", "abandon", "node-0", "node-1", "node-2", "--force"}, {"status"}} {
+		harness.WaitUntil(s.t, harness.DefaultTimeout, func() error {
+			_, err := s.RunPicket(append(arguments, "--config", s.AdminConfigPath)...)
+			return err
+		})
+	}
+}
+
 func TestAcceptedLossIsNotRecordedAsADeletion(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.executeAndClose("orders", createTable, insertRows(10))
 	s.runBackup("create")
 	expected := s.hashDatabase("orders")
-	for _, node := range s.ListNodes() {
-		node.Kill()
-		node.Wipe()
-	}
-	_, err := s.RunPicket("cluster", "up", "--detach", "--dir", s.Directory, "--timeout", "1s")
-	require.ErrorContains(t, err, "not ready")
-	for _, arguments := range [][]string{{"node", "abandon", "node-0", "node-1", "node-2", "--force"}, {"status"}} {
-		harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-			_, err := s.RunPicket(append(arguments, "--config", s.AdminConfigPath)...)
-			return err
-		})
-	}
+	s.loseAllNodes()
 	s.expectError("the cluster may have lost it", "create")
 	s.runBackup("prune", "--retain", "0s")
 	s.expectStatuses(s.runBackup("restore", "--all"), "orders restored")

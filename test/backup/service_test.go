@@ -36,7 +36,7 @@ func (s *site) startService(flags ...string) service {
 	require.NoError(s.t, err)
 	require.NoError(s.t, listener.Close())
 	address := listener.Addr().String()
-	command := s.NewCommand(harness.BuildPicket(s.t), s.listArguments("run", append(flags, "--metrics-address", address)...)...)
+	command := s.NewCommand(harness.BuildPicket(s.t), s.listArguments("run", append(flags, "--metrics-address", address, "--listen-address", host+":0")...)...)
 	var output bytes.Buffer
 	command.Stderr = &output
 	require.NoError(s.t, command.Start())

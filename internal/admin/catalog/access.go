@@ -40,6 +40,11 @@ func (c *Catalog) FetchLockState(ctx context.Context, lockName string) (wire.Loc
 	return c.client.DescribeDatabase(ctx, lockName)
 }
 
+// AnnounceBackup is quorum.Client.AnnounceBackup.
+func (c *Catalog) AnnounceBackup(ctx context.Context, describeService func(nodeAddress string) (wire.BackupService, error)) ([][]byte, error) {
+	return c.client.AnnounceBackup(ctx, describeService)
+}
+
 // RunWithLease holds the lease of name, without creating a database, for the duration of action. The argument
 // of action fails while the lease is not valid. It wraps quorum.ErrLocked at once if name has an owner.
 func (c *Catalog) RunWithLease(ctx context.Context, name string, action func(checkLease func() error) error) error {

@@ -5,6 +5,8 @@
 //	series/ID/points/NUMBER.TIME.SIZE       its summary, an empty object
 //	series/ID/layers/LAYER.N.part           blocks
 //	series/ID/layers/LAYER.N.index          their checksums
+//	series/ID/log/SEGMENT                   records of that series
+//	log/BUNDLE                              recent records of many series
 //
 // These invariants let any number of writers and pruners work without a lock:
 //

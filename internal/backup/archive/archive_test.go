@@ -22,7 +22,10 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-const testName = "tenants/orders"
+const (
+	testName         = "tenants/orders"
+	testChecksumSeed = 7
+)
 
 var (
 	testSecret  = []byte("0123456789abcdef0123456789abcdef")
@@ -49,6 +52,13 @@ func (b hookedBucket) ReadObject(ctx context.Context, key string) ([]byte, error
 	return b.Bucket.ReadObject(ctx, key)
 }
 
+func (b hookedBucket) ReadRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
+	if err := b.beforeOperation("read", key); err != nil {
+		return nil, err
+	}
+	return b.Bucket.ReadRange(ctx, key, offset, size)
+}
+
 func (b hookedBucket) DeleteObject(ctx context.Context, key string) error {
 	if err := b.beforeOperation("delete", key); err != nil {
 		return err
@@ -67,11 +77,14 @@ func (b hookedBucket) ListDirectory(ctx context.Context, directory string, pageS
 type memorySource struct {
 	content  []byte
 	position wire.Position
+	history  placement.History
 }
 
 func (m memorySource) GetPosition() wire.Position { return m.position }
 
-func (memorySource) GetHistory() *placement.History { return &placement.History{} }
+func (memorySource) GetChecksumSeed() uint64 { return testChecksumSeed }
+
+func (m memorySource) GetHistory() *placement.History { return &m.history }
 
 func fetchEmptyHistory(context.Context) (*placement.History, error) { return &placement.History{}, nil }
 
@@ -116,7 +129,7 @@ func (f *fixture) hookSeries(beforeOperation func(operation, key string) error) 
 func (f *fixture) resizeDatabase(size int) {
 	content := make([]byte, size)
 	copy(content, f.database.content)
-	f.database = memorySource{content, wire.Position{LSN: f.database.position.LSN + 1, Checksum: f.random.Uint64(), Size: uint64(size), Exists: true}}
+	f.database = memorySource{content, wire.Position{LSN: f.database.position.LSN + 1, Checksum: f.random.Uint64(), Size: uint64(size), Exists: true}, f.database.history}
 }
 
 func (f *fixture) changeByte() {
@@ -177,13 +190,13 @@ func (f *fixture) pruneUntil(cutoff time.Time) {
 
 // restoreState fails the test if a restore succeeds with other content than its point had.
 func (f *fixture) restoreState(limit *time.Time) (*Manifest, error) {
-	manifest, _, err := f.series.FindState(f.Context(), limit)
+	manifest, _, err := f.series.findManifest(f.Context(), limit)
 	if err != nil {
 		return nil, err
 	}
 	file, err := os.Create(f.directory + ".db")
 	require.NoError(f, err)
-	if err := errors.Join(f.series.Extract(f.Context(), manifest, file, func(int64) {}), file.Close()); err != nil {
+	if err := errors.Join(f.series.extractPoint(f.Context(), manifest, file, func(int64) {}), file.Close()); err != nil {
 		return nil, err
 	}
 	content, err := os.ReadFile(file.Name())

@@ -61,10 +61,3 @@ func computeDigest(ctx context.Context, blockCount uint64, readChecksums func(co
 func (m *Manifest) hasContent(size uint64, digest []byte) bool {
 	return size == m.Position.Size && bytes.Equal(digest, m.digest)
 }
-
-// MatchesSource reports whether source has the content of m. It reads only checksums.
-func (m *Manifest) MatchesSource(ctx context.Context, source Source) (bool, error) {
-	size := source.GetPosition().Size
-	digest, err := computeDigest(ctx, placement.CountBlocks(size), source.ReadChecksums)
-	return err == nil && m.hasContent(size, digest), err
-}

@@ -12,9 +12,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 )
 
-// Extract writes the state of manifest to an empty file, and verifies the result.
+// extractPoint writes the state of manifest to an empty file, and verifies the result.
 // It calls addProgress concurrently, with byte counts whose sum is manifest.GetDownloadSize.
-func (s Series) Extract(ctx context.Context, manifest *Manifest, file *os.File, addProgress func(int64)) error {
+func (s Series) extractPoint(ctx context.Context, manifest *Manifest, file *os.File, addProgress func(int64)) error {
 	blockCount := countBlocks(manifest.layers)
 	for _, source := range manifest.layers {
 		tasks, ctx := errgroup.WithContext(ctx)

@@ -177,7 +177,7 @@ func (m *indexMerger) refillCursor(ctx context.Context, cursor *indexCursor) (er
 	return err
 }
 
-// ReadChecksums gives 0 for a block that no layer has. As in Extract, a truncation removes no block from earlier layers.
+// ReadChecksums gives 0 for a block that no layer has. As in extractPoint, a truncation removes no block from earlier layers.
 func (m *indexMerger) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
 	var readers errgroup.Group
 	for cursorIndex := range m.cursors {

@@ -31,6 +31,13 @@ type Manifest struct {
 	layers []layer
 	// predecessorID is the result of getID for the point on which the writer has built, or 0.
 	predecessorID uint64
+	// scanTime is in microseconds since the Unix epoch. The state has every commit from before it. It is 0 if the manifest has no checksumSeed.
+	scanTime int64
+	// checksumSeed is that of the blocks in the records that follow Position.
+	checksumSeed uint64
+
+	// sequence is that of the point. Only the key stores it.
+	sequence uint64
 }
 
 // CodeFields implements codec.Value.
@@ -45,6 +52,8 @@ func (m *Manifest) CodeFields(c *codec.Codec) {
 		codec.CodeBytes(c, &m.digest)
 		codec.CodeValues(c, &m.layers)
 		codec.CodeFixed64(c, &m.predecessorID)
+		codec.CodeInteger(c, &m.scanTime)
+		codec.CodeFixed64(c, &m.checksumSeed)
 	})
 	if m.Position.Size > placement.MaxDatabaseSize || len(m.layers) > maxLayerCount || countBlocks(m.layers) != placement.CountBlocks(m.Position.Size) {
 		c.Reject("manifest of %d bytes has %d layers with %d blocks", m.Position.Size, len(m.layers), countBlocks(m.layers))
@@ -58,8 +67,17 @@ func codeTime(c *codec.Codec, field *time.Time) {
 	}
 }
 
-// GetDownloadSize returns the uncompressed bytes that Series.Extract reads.
+// GetDownloadSize returns the uncompressed bytes that Series.extractPoint reads.
 func (m *Manifest) GetDownloadSize() int64 { return int64(countStoredBlocks(m.layers) * blockSize) }
+
+// StartsLog reports whether records can be replayed on the state of m.
+func (m *Manifest) StartsLog() bool { return m.scanTime != 0 }
+
+// hasLostRecord reports whether a record above m.Position belongs to a history that the cluster had lost by the time of m. The state
+// would otherwise have it. The times alone do not decide, because they can be from the clocks of two machines.
+func (m *Manifest) hasLostRecord(timelineID uint64, recordTime int64) bool {
+	return timelineID != m.history.TimelineID && recordTime < m.scanTime
+}
 
 // getID tells m from what another writer has stored under the same sequence number. It is 0 if m has added no layer.
 func (m *Manifest) getID(sequence uint64) uint64 {

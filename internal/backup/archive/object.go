@@ -33,6 +33,8 @@ const (
 	maxSecretSize = 4096
 )
 
+var errWrongChecksum = errors.New("its checksum is wrong, so it has been truncated or altered")
+
 var (
 	getCompressor = sync.OnceValue(func() *zstd.Encoder {
 		return mustSucceed(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
@@ -121,7 +123,7 @@ func (s objectStore) decodeObject(key string, object []byte, value codec.Value) 
 		frame, isIntact = frame[:size], bytes.Equal(frame[size:], hashObject(key, frame[:size]))
 	}
 	if !isIntact {
-		return errors.New("its checksum is wrong, so it has been truncated or altered")
+		return errWrongChecksum
 	}
 	payload, err := getDecompressor().DecodeAll(frame, nil)
 	if err != nil {
@@ -144,15 +146,34 @@ func (s objectStore) writeObject(ctx context.Context, key string, object []byte)
 // readValue wraps ErrDamaged unless it succeeds or the bucket fails.
 func (s objectStore) readValue(ctx context.Context, key string, value codec.Value) error {
 	object, err := s.objects.ReadObject(ctx, key)
-	if err == nil {
-		err = s.decodeObject(key, object, value)
-	} else if !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, bucket.ErrTooLarge) {
-		return fmt.Errorf("read object %s: %w", key, err)
-	}
 	if err != nil {
-		return fmt.Errorf("%w: object %s: %w", ErrDamaged, key, err)
+		return describeReadError(key, err)
+	}
+	if err := s.decodeObject(key, object, value); err != nil {
+		return describeDamage(key, err)
 	}
 	return nil
+}
+
+func describeDamage(key string, cause error) error {
+	return fmt.Errorf("%w: object %s: %w", ErrDamaged, key, cause)
+}
+
+func describeReadError(key string, err error) error {
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrTooLarge) || errors.Is(err, bucket.ErrTruncated) {
+		return describeDamage(key, err)
+	}
+	return fmt.Errorf("read object %s: %w", key, err)
+}
+
+// deleteObjects deletes them in order, up to the first error.
+func (s objectStore) deleteObjects(ctx context.Context, keys []string) (deletedCount int, err error) {
+	for index, key := range keys {
+		if err := s.objects.DeleteObject(ctx, key); err != nil {
+			return index, fmt.Errorf("delete object %s: %w", key, err)
+		}
+	}
+	return len(keys), nil
 }
 
 // ignoreExisting is for a key whose object is as good as the caller's, such as one that only the caller writes.

@@ -139,7 +139,7 @@ func (s Series) findNewestSequence(ctx context.Context) (uint64, error) {
 
 // ReadManifest wraps ErrDamaged for a manifest that is missing, is altered or contradicts its summary.
 func (s Series) ReadManifest(ctx context.Context, point Point) (*Manifest, error) {
-	manifest := &Manifest{}
+	manifest := &Manifest{sequence: point.sequence}
 	if err := s.archive.readValue(ctx, s.getManifestKey(point.sequence), manifest); err != nil {
 		return nil, err
 	}
@@ -188,9 +188,9 @@ func countPointsUntil(points []Point, limit time.Time) int {
 	return sort.Search(len(points), func(index int) bool { return points[index].Time.After(limit) })
 }
 
-// FindState returns the last state at or before limit, or the newest one if limit is nil. If the series also records its
+// findManifest returns the last point at or before limit, or the newest one if limit is nil. If the series also records its
 // deletion by then, deletionTime is the time of that point. It wraps ErrNoPoint if there never was such a state.
-func (s Series) FindState(ctx context.Context, limit *time.Time) (manifest *Manifest, deletionTime time.Time, err error) {
+func (s Series) findManifest(ctx context.Context, limit *time.Time) (manifest *Manifest, deletionTime time.Time, err error) {
 	points, err := s.ListPoints(ctx)
 	if err != nil {
 		return nil, deletionTime, err

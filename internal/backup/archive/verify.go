@@ -15,7 +15,7 @@ type Verification struct {
 	// Name is the lock name, or empty if no manifest is intact.
 	Name       string
 	PointCount int
-	// Problems has an error for each damaged manifest, and for the first damaged object of each layer.
+	// Problems has an error for each damaged manifest and segment, and for the first damaged object of each layer.
 	Problems []error
 }
 
@@ -53,7 +53,32 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 		}
 		result.PointCount++
 	}
-	return result, nil
+	problems, err := s.archive.verifyLogObjects(ctx, s.getKey(logDirectory, ""), 1)
+	result.Problems = append(result.Problems, problems...)
+	return result, err
+}
+
+// VerifyBundles returns an error in problems for each damaged bundle. err means that the check is incomplete.
+// It precedes Series.Verify, because a regrouping moves records to the series.
+func (a *Archive) VerifyBundles(ctx context.Context) (problems []error, err error) {
+	return a.verifyLogObjects(ctx, logDirectory, regroupConcurrency)
+}
+
+func (a *Archive) verifyLogObjects(ctx context.Context, parent string, concurrency int) (problems []error, err error) {
+	objects, err := a.listLogObjects(ctx, parent)
+	if err != nil {
+		return nil, err
+	}
+	problems = make([]error, len(objects))
+	err = runInParallel(ctx, concurrency, len(objects), func(ctx context.Context, index int) error {
+		if _, _, err := a.readLogObject(ctx, objects[index]); errors.Is(err, ErrDamaged) {
+			problems[index] = err
+		} else if !errors.Is(err, errRemoved) {
+			return err
+		}
+		return nil
+	})
+	return slices.DeleteFunc(problems, func(problem error) bool { return problem == nil }), err
 }
 
 func (s Series) verifyLayer(ctx context.Context, verified layer) error {

@@ -34,6 +34,8 @@ type Source interface {
 	ChecksumSource
 	GetPosition() wire.Position
 	GetHistory() *placement.History
+	// GetChecksumSeed returns that of the blocks in the database's records.
+	GetChecksumSeed() uint64
 	// ReadBlocks stores the content of the ascending blocks consecutively in data.
 	ReadBlocks(ctx context.Context, blocks []uint64, data []byte) error
 }
@@ -46,6 +48,10 @@ type Writer struct {
 	Newest *Manifest
 	// newestSequence is 0 if the series has no point.
 	newestSequence, sequence uint64
+	openTime                 time.Time
+	// LogStartTime, unless it is zero, makes AddState add a point for unchanged content too, so that the next record can be
+	// replayed. Newest then suffices only if it has the same position, and its scan has started after that time.
+	LogStartTime time.Time
 }
 
 // Upload describes the result of a Writer.
@@ -61,7 +67,7 @@ var Unchanged = Upload{Kind: "unchanged"}
 
 // OpenWriter reads the newest point.
 func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
-	w = &Writer{series: s}
+	w = &Writer{series: s, openTime: time.Now()}
 	if w.newestSequence, err = s.findNewestSequence(ctx); err != nil {
 		return nil, err
 	}
@@ -79,7 +85,7 @@ func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
 
 // IsCurrent reports whether a database at position needs no new point. One that has outlasted a loss needs one, so that its deletion can be recorded.
 func (w *Writer) IsCurrent(position wire.Position, history *placement.History) bool {
-	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) &&
+	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) && w.Newest.scanTime > w.LogStartTime.UnixMicro() &&
 		(countStoredBlocks(w.Newest.layers) == countBlocks(w.Newest.layers) || !hasExpiredBase(w.Newest.layers))
 }
 
@@ -105,7 +111,7 @@ func (w *Writer) AddState(ctx context.Context, name string, source Source, force
 		return Upload{}, err
 	}
 	manifest := w.newManifest(name, source.GetPosition())
-	manifest.history = history.GetPosition()
+	manifest.history, manifest.scanTime, manifest.checksumSeed = history.GetPosition(), w.openTime.UnixMicro(), source.GetChecksumSeed()
 	if w.Newest != nil && w.Newest.Position.Exists && !forcesBase {
 		if upload, err := w.addIncrement(ctx, manifest, source); !errors.Is(err, errNeedsBase) && !errors.Is(err, ErrDamaged) {
 			return upload, err
@@ -132,7 +138,7 @@ func (w *Writer) addIncrement(ctx context.Context, manifest *Manifest, source So
 	switch blockCount := placement.CountBlocks(manifest.Position.Size); {
 	case err != nil:
 		return Upload{}, err
-	case w.Newest.hasContent(manifest.Position.Size, changes.stateDigest) && manifest.Position.LSN >= w.Newest.Position.LSN && w.IsCurrent(w.Newest.Position, source.GetHistory()):
+	case w.LogStartTime.IsZero() && w.Newest.hasContent(manifest.Position.Size, changes.stateDigest) && manifest.Position.LSN >= w.Newest.Position.LSN && w.IsCurrent(w.Newest.Position, source.GetHistory()):
 		return Unchanged, nil
 	case manifest.Position.LSN <= w.Newest.Position.LSN && manifest.Position != w.Newest.Position, hasExpiredBase(parent),
 		changes.count > blockCount/2, countStoredBlocks(parent)+changes.count > 2*blockCount:

@@ -16,9 +16,10 @@ const MaxObjectSize = 32 << 20
 
 // Errors of a Bucket.
 var (
-	ErrNotFound = errors.New("the object is missing")
-	ErrExists   = errors.New("the object exists")
-	ErrTooLarge = errors.New("the object is too large")
+	ErrNotFound  = errors.New("the object is missing")
+	ErrExists    = errors.New("the object exists")
+	ErrTooLarge  = errors.New("the object is too large")
+	ErrTruncated = errors.New("the object is truncated")
 )
 
 // Bucket is a set of objects whose keys are relative paths. Each operation sees all that have
@@ -29,6 +30,8 @@ type Bucket interface {
 	CreateObject(ctx context.Context, key string, content []byte) error
 	// ReadObject wraps ErrNotFound if key has no object.
 	ReadObject(ctx context.Context, key string) ([]byte, error)
+	// ReadRange returns size bytes, at most MaxObjectSize. It wraps ErrNotFound, or ErrTruncated if the object ends before them.
+	ReadRange(ctx context.Context, key string, offset, size int64) ([]byte, error)
 	// DeleteObject also succeeds if key has no object.
 	DeleteObject(ctx context.Context, key string) error
 	// ListDirectory yields the base names of the objects and subdirectories in directory, and ends after an error.

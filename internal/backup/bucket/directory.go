@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"iter"
 	"os"
@@ -60,6 +61,19 @@ func createWithDirectory(filePath string) (*os.File, error) {
 }
 
 func (b directoryBucket) ReadObject(ctx context.Context, key string) ([]byte, error) {
+	return b.readFile(ctx, key, func(file *os.File, fileSize int64) ([]byte, error) { return readContent(file, fileSize) })
+}
+
+func (b directoryBucket) ReadRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
+	return b.readFile(ctx, key, func(file *os.File, fileSize int64) ([]byte, error) {
+		if offset+size > fileSize {
+			return nil, ErrTruncated
+		}
+		return readContent(io.NewSectionReader(file, offset, size), size)
+	})
+}
+
+func (b directoryBucket) readFile(ctx context.Context, key string, read func(file *os.File, fileSize int64) ([]byte, error)) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -74,7 +88,7 @@ func (b directoryBucket) ReadObject(ctx context.Context, key string) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	return readContent(file, info.Size())
+	return read(file, info.Size())
 }
 
 func (b directoryBucket) DeleteObject(ctx context.Context, key string) error {

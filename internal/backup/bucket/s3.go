@@ -57,9 +57,25 @@ func (b s3Bucket) CreateObject(ctx context.Context, key string, content []byte) 
 }
 
 func (b s3Bucket) ReadObject(ctx context.Context, key string) ([]byte, error) {
+	return b.getObject(ctx, key, minio.GetObjectOptions{})
+}
+
+func (b s3Bucket) ReadRange(ctx context.Context, key string, offset, size int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+size-1); err != nil {
+		return nil, err
+	}
+	content, err := b.getObject(ctx, key, options)
+	if err == nil && int64(len(content)) < size {
+		return nil, ErrTruncated
+	}
+	return content, err
+}
+
+func (b s3Bucket) getObject(ctx context.Context, key string, options minio.GetObjectOptions) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getFullKey(key), minio.GetObjectOptions{})
+	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getFullKey(key), options)
 	if err != nil {
 		return nil, translateError(err)
 	}
@@ -93,6 +109,8 @@ func translateError(err error) error {
 	switch minio.ToErrorResponse(err).Code {
 	case minio.NoSuchKey:
 		return ErrNotFound
+	case minio.InvalidRange:
+		return ErrTruncated
 	case minio.PreconditionFailed:
 		return ErrExists
 	}

@@ -135,6 +135,9 @@ func (s BlockScanner) GetPosition() wire.Position {
 	return head
 }
 
+// GetChecksumSeed returns that of the blocks in the volume's records.
+func (s BlockScanner) GetChecksumSeed() uint64 { return s.checksumSeed }
+
 // GetHistory returns the history of the commits that the scanner reads.
 func (s BlockScanner) GetHistory() *placement.History {
 	return s.follower.GetHistory()

@@ -3,7 +3,6 @@ package clientreports
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,7 +69,7 @@ func (b *BackupServices) ListServices(peer *transport.Peer, now time.Duration) *
 	defer b.mutex.Unlock()
 	list := &wire.BackupServiceList{}
 	for _, known := range b.announcements {
-		if now < known.expiry && (strings.HasPrefix(peer.NamePrefix, known.NamePrefix) || peer.CanAccess(known.NamePrefix)) {
+		if now < known.expiry && peer.CanAccessSome(known.NamePrefix) {
 			list.Services = append(list.Services, known.BackupService)
 		}
 	}

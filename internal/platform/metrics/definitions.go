@@ -26,8 +26,11 @@ var definitions = map[string]definition{
 	"lag_seconds":        defineGauge("Upper bound of the age of the oldest commit that the backup lacks, among the databases of this service."),
 	"assigned_databases": defineGauge("Databases and snapshots that this service backs up."),
 	"passes":             defineCounter("Block passes that have succeeded."),
-	"failures":           defineCounter("Block passes, listings and prunes that have failed."),
+	"failures":           defineCounter("Block passes, listings, uploads, regroupings and prunes that have failed."),
 	"copied_bytes":       defineCounter("Size of the uploaded blocks, before compression."),
+	"log_records":        defineCounter("Records that owners have forwarded to this service."),
+	"log_bundles":        defineCounter("Bundles of records that this service has stored."),
+	"log_refusals":       defineCounter("Requests with records that this service has refused, because it was full or they were not allowed."),
 
 	"is_leader":               defineGauge("1 if this monitor leads, otherwise 0."),
 	"groups":                  defineGauge("Placement groups, by health."),

@@ -38,7 +38,7 @@ func RankBackupMember(name, member string) uint64 {
 	return xxh3.HashStringSeed(member, xxh3.HashString(name))
 }
 
-// AnnounceBackup makes a node list Service for AnnouncementLifetime. The reply has no body.
+// AnnounceBackup makes a node list Service for AnnouncementLifetime. The reply has the Revocations that the service must enforce.
 type AnnounceBackup struct{ Service BackupService }
 
 // CodeFields implements codec.Value.

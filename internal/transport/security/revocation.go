@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -59,11 +58,7 @@ func parseRevocation(line string) (parsed revocation, err error) {
 
 // getHolder returns the same text for all identities of one client or admin, whose name may be added again with other permissions.
 func getHolder(identity string) string {
-	uri, err := url.Parse(identity)
-	if err != nil {
-		return identity
-	}
-	peer, err := transport.ParsePeer(&x509.Certificate{URIs: []*url.URL{uri}})
+	peer, err := transport.ParseIdentity(identity)
 	if err != nil || peer.Role.IsServer() {
 		return identity
 	}

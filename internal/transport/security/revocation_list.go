@@ -81,6 +81,14 @@ func (l *RevocationList) Encode(includesClients bool) []byte {
 	return l.encodedServers
 }
 
+// EncodeForPrefix is Encode for the holders that could use a name that starts with namePrefix.
+func (l *RevocationList) EncodeForPrefix(namePrefix string) []byte {
+	return l.GetRevocations().encodeLines(func(identity string) bool {
+		holder, err := transport.ParseIdentity(identity)
+		return err != nil || holder.CanAccessSome(namePrefix)
+	})
+}
+
 // Subscribe implements transport.RevocationList.
 func (l *RevocationList) Subscribe(handleChange func()) {
 	l.mutex.Lock()

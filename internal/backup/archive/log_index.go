@@ -1,0 +1,145 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// requestConcurrency is the number of small requests that one operation has in flight.
+	requestConcurrency = 32
+	// maxReadAttemptCount bounds the regroupings that can interrupt one reader.
+	maxReadAttemptCount = 16
+)
+
+// runInParallel calls task for the indexes below count, limit at a time, and starts none after an error.
+func runInParallel(ctx context.Context, limit, count int, task func(ctx context.Context, index int) error) error {
+	tasks, taskCtx := errgroup.WithContext(ctx)
+	tasks.SetLimit(limit)
+	for index := 0; index < count && taskCtx.Err() == nil; index++ {
+		tasks.Go(func() error { return task(taskCtx, index) })
+	}
+	return cmp.Or(tasks.Wait(), ctx.Err())
+}
+
+// damagedObject is a log object whose directory cannot be read.
+type damagedObject struct {
+	*logObject
+	err error
+}
+
+// logIndex is the directories of some log objects.
+type logIndex struct {
+	// entries is indexed by the ID of the series.
+	entries map[string][]runEntry
+	damaged []damagedObject
+}
+
+// readLogIndex keeps the entries whose series ID starts with idPrefix. It omits the objects that have been removed since their listing.
+func (a *Archive) readLogIndex(ctx context.Context, objects []*logObject, idPrefix string) (*logIndex, error) {
+	index := &logIndex{entries: map[string][]runEntry{}}
+	var mutex sync.Mutex
+	return index, runInParallel(ctx, requestConcurrency, len(objects), func(ctx context.Context, objectIndex int) error {
+		directory, err := a.readDirectory(ctx, objects[objectIndex])
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, entry := range directory.entries {
+			if strings.HasPrefix(entry.seriesID, idPrefix) {
+				index.entries[entry.seriesID] = append(index.entries[entry.seriesID], entry)
+			}
+		}
+		if errors.Is(err, ErrDamaged) {
+			index.damaged = append(index.damaged, damagedObject{objects[objectIndex], err})
+		} else if !errors.Is(err, errRemoved) {
+			return err
+		}
+		return nil
+	})
+}
+
+// LogReader finds the records of series, and reads the directories of the bundles only once for all of them.
+// It sees every record that was stored before its first use. It is safe for concurrent use.
+type LogReader struct {
+	archive  *Archive
+	idPrefix string
+
+	mutex   sync.Mutex
+	bundles *logIndex
+}
+
+// NewLogReader returns a reader for all series.
+func (a *Archive) NewLogReader() *LogReader { return &LogReader{archive: a} }
+
+// NewLogReader returns a reader for s and its snapshots.
+func (s Series) NewLogReader() *LogReader { return &LogReader{archive: s.archive, idPrefix: s.ID} }
+
+// getBundles reads the bundles if the reader has none yet, or still has outdated.
+func (r *LogReader) getBundles(ctx context.Context, outdated *logIndex) (*logIndex, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.bundles != nil && r.bundles != outdated {
+		return r.bundles, nil
+	}
+	objects, err := r.archive.listLogObjects(ctx, logDirectory)
+	if err != nil {
+		return nil, err
+	}
+	bundles, err := r.archive.readLogIndex(ctx, objects, r.idPrefix)
+	if err == nil {
+		r.bundles = bundles
+	}
+	return bundles, err
+}
+
+// seriesLog is the runs of one series by their first LSN, and the damaged objects that may have had more.
+type seriesLog struct {
+	entries []runEntry
+	damaged []damagedObject
+	bundles *logIndex
+}
+
+// useLog passes the result of readLog to use, and repeats both while use fails with errRemoved. use may advance afterLSN.
+func (r *LogReader) useLog(ctx context.Context, s Series, afterLSN *uint64, maxTime int64, use func([]runEntry) error) (_ []damagedObject, err error) {
+	var log seriesLog
+	for range maxReadAttemptCount {
+		if log, err = r.readLog(ctx, s, *afterLSN, maxTime, log.bundles); err == nil {
+			err = use(log.entries)
+		}
+		if !errors.Is(err, errRemoved) {
+			break
+		}
+	}
+	return log.damaged, err
+}
+
+// readLog omits the runs that end at or below afterLSN, or start after maxTime. outdated is seriesLog.bundles of a result that has led to errRemoved, or nil.
+func (r *LogReader) readLog(ctx context.Context, s Series, afterLSN uint64, maxTime int64, outdated *logIndex) (log seriesLog, err error) {
+	// A regrouping creates segments and then deletes bundles, so this order misses no record.
+	if log.bundles, err = r.getBundles(ctx, outdated); err != nil {
+		return log, err
+	}
+	objects, err := s.archive.listLogObjects(ctx, s.getKey(logDirectory, ""))
+	if err != nil {
+		return log, err
+	}
+	objects = slices.DeleteFunc(objects, func(object *logObject) bool { return object.tag <= afterLSN || object.firstTime > maxTime })
+	segments, err := s.archive.readLogIndex(ctx, objects, s.ID)
+	log.damaged = slices.Concat(segments.damaged, log.bundles.damaged)
+	log.entries = slices.DeleteFunc(slices.Concat(segments.entries[s.ID], log.bundles.entries[s.ID]), func(entry runEntry) bool {
+		return entry.last.LSN <= afterLSN || entry.firstTime > maxTime
+	})
+	sortEntries(log.entries)
+	return log, err
+}
+
+func sortEntries(entries []runEntry) {
+	slices.SortFunc(entries, func(a, b runEntry) int {
+		return cmp.Or(cmp.Compare(a.previous.LSN, b.previous.LSN), cmp.Compare(a.firstTime, b.firstTime))
+	})
+}

@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// readAheadSize bounds the bytes of the runs that a walk reads at once.
+const readAheadSize = 32 << 20
+
+// logWalk follows the checksum chain from a point. Runs may overlap, repeat each other, and belong to different histories.
+type logWalk struct {
+	*State
+	visit func(*wire.Record) error
+	// unread and loaded are the runs that the walk has not passed, by their first LSN.
+	unread []runEntry
+	loaded []loadedRun
+}
+
+type loadedRun struct {
+	*runEntry
+	records []wire.TimedRecord
+	// damageErr matters only if the walk needs a record that no other run has.
+	damageErr error
+}
+
+// walkLog passes each record after the point to visit, up to the first gap or the time limit, and sets s.Position and s.Time.
+func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) error {
+	if s.Position, s.Time = s.manifest.Position, s.manifest.Time; !s.manifest.StartsLog() {
+		return nil
+	}
+	damagedObjects, err := s.logs.useLog(ctx, s.series, &s.Position.LSN, s.maxTime, func(entries []runEntry) error {
+		return (&logWalk{State: s, visit: visit, unread: entries}).visitRecords(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	for _, damaged := range damagedObjects {
+		if damaged.firstTime <= s.maxTime && damaged.lastTime >= s.getMinNextTime() {
+			return fmt.Errorf("%w; it may have commits from %s on", damaged.err, FormatTime(time.UnixMicro(damaged.firstTime)))
+		}
+	}
+	// A prune deletes a point before the log that follows it.
+	if _, err := s.series.ReadManifest(ctx, Point{sequence: s.manifest.sequence}); err != nil {
+		return fmt.Errorf("the restore point may have expired meanwhile: %w", err)
+	}
+	return nil
+}
+
+// getMinNextTime returns a lower bound of the time of the record after s.Position.
+func (s *State) getMinNextTime() int64 {
+	if s.Time.Equal(s.manifest.Time) {
+		return s.manifest.scanTime
+	}
+	return s.Time.UnixMicro()
+}
+
+func (w *logWalk) visitRecords(ctx context.Context) error {
+	for {
+		for len(w.unread) > 0 && w.unread[0].previous.LSN <= w.Position.LSN {
+			if err := w.loadRuns(ctx); err != nil {
+				return err
+			}
+		}
+		record, err := w.findNextRecord()
+		if record == nil {
+			return err
+		}
+		if err := w.visit(&record.Record); err != nil {
+			return err
+		}
+		if w.Position = record.Position; record.Time > w.Time.UnixMicro() {
+			w.Time = time.UnixMicro(record.Time).UTC()
+		}
+	}
+}
+
+func (w *logWalk) loadRuns(ctx context.Context) error {
+	var added []loadedRun
+	for size := 0; len(w.unread) > 0 && size < readAheadSize; w.unread = w.unread[1:] {
+		added, size = append(added, loadedRun{runEntry: &w.unread[0]}), size+int(w.unread[0].recordSize)
+	}
+	err := runInParallel(ctx, requestConcurrency, len(added), func(ctx context.Context, index int) (err error) {
+		run := &added[index]
+		if run.records, err = w.series.archive.readRun(ctx, run.runEntry); errors.Is(err, ErrDamaged) {
+			run.damageErr, err = err, nil
+		}
+		return err
+	})
+	w.loaded = slices.Concat(w.loaded, added)
+	return err
+}
+
+// findNextRecord returns nil at the end of the walk. Of the copies of one record it takes the earliest.
+// Two different records follow one state only if the cluster has lost the earlier, so it takes the later.
+func (w *logWalk) findNextRecord() (next *wire.TimedRecord, damageErr error) {
+	for len(w.loaded) > 0 && w.loaded[0].last.LSN <= w.Position.LSN {
+		w.loaded = w.loaded[1:]
+	}
+	for _, run := range w.loaded {
+		if run.previous.LSN > w.Position.LSN {
+			break
+		}
+		if run.last.LSN <= w.Position.LSN {
+			continue
+		} else if run.damageErr != nil {
+			damageErr = run.damageErr
+			continue
+		}
+		record := &run.records[w.Position.LSN-run.previous.LSN]
+		if record.PreviousChecksum != w.Position.Checksum || record.Time > w.maxTime || w.manifest.hasLostRecord(run.timelineID, record.Time) {
+			continue
+		}
+		if next == nil || (record.Checksum == next.Checksum) == (record.Time < next.Time) {
+			next = record
+		}
+	}
+	return next, damageErr
+}

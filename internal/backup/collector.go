@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const (
+	bundleInterval = time.Second
+	// maxCollectedSize bounds the bytes of the records that are not in the bucket yet.
+	maxCollectedSize = 256 << 20
+	// maxSmallUploadCount is the number of running uploads from which only a full bundle starts another.
+	maxSmallUploadCount = 4
+	// finalUploadTimeout bounds the stop of a service.
+	finalUploadTimeout = 10 * time.Second
+	// maxRecordAge bounds the time by which a client can antedate a record.
+	maxRecordAge = time.Minute
+)
+
+// collector receives forwarded records, and stores them in bundles. It refuses records when it is
+// full, and never drops one that it has accepted, so chains describes what the bucket will have.
+type collector struct {
+	archive       *archive.Archive
+	prefix        string
+	reportFailure func(error)
+	chains        chainTable
+	// member is the name of the service's lease.
+	member atomic.Pointer[string]
+
+	recordCount, refusalCount, bundleCount atomic.Uint64
+	// bundles has room for all that maxCollectedSize allows.
+	bundles chan *bundle
+
+	mutex sync.Mutex
+	// open is nil, or the last of unstored.
+	open     *bundle
+	unstored []*bundle
+}
+
+type bundle struct {
+	// runs is indexed by the lock name.
+	runs map[string][]archive.Run
+	size int
+	// firstTime is that of its earliest record.
+	firstTime int64
+}
+
+func newCollector(copier *Copier, reportFailure func(error)) *collector {
+	c := &collector{archive: copier.Archive, prefix: copier.Prefix, reportFailure: reportFailure}
+	c.bundles = make(chan *bundle, 2*maxCollectedSize/archive.MaxLogObjectSize+2*maxSmallUploadCount)
+	c.member.Store(new(""))
+	return c
+}
+
+// HandleRequest implements transport.Handler.
+func (c *collector) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
+	now := time.Now()
+	var err error
+	if forwarded, isForwarded := request.(*wire.ForwardRecords); isForwarded {
+		err = c.addRecords(peer, forwarded, now)
+	} else {
+		err = fmt.Errorf("%w: a backup service does not handle %T", wire.StatusInvalid, request)
+	}
+	if err != nil {
+		c.refusalCount.Add(1)
+	}
+	reply := wire.NewReply(nil, err)
+	reply.Clock.Time = time.Duration(now.UnixNano())
+	responder.QueueReply(&reply)
+}
+
+// FinishBatch implements transport.Handler.
+func (*collector) FinishBatch(transport.TrafficClass) {}
+
+// validateRequest returns an upper bound of the bytes that request adds to a bundle.
+func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardRecords) (size int, err error) {
+	for _, log := range request.Logs {
+		if peer.IsReadOnly || !peer.CanAccess(placement.GetDatabaseName(log.Name)) {
+			return 0, fmt.Errorf("%w: the certificate does not allow writes to %q", wire.StatusDenied, log.Name)
+		}
+		if wire.ValidateLockName(log.Name) != nil || !strings.HasPrefix(log.Name, c.prefix) || len(log.Records) == 0 {
+			return 0, fmt.Errorf("%w: %d records for %q, expected some for a name that starts with %q", wire.StatusInvalid, len(log.Records), log.Name, c.prefix)
+		}
+		for index := range log.Records {
+			if err := archive.ValidateRecord(&log.Records[index].Record); err != nil {
+				return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
+			}
+		}
+		size += archive.EstimateRunSize(log.Records)
+	}
+	if size > archive.MaxLogObjectSize/2 {
+		return 0, fmt.Errorf("%w: the records take %d bytes, expected at most %d", wire.StatusInvalid, size, archive.MaxLogObjectSize/2)
+	}
+	return size, nil
+}
+
+func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecords, now time.Time) error {
+	size, err := c.validateRequest(peer, request)
+	if size == 0 {
+		return err
+	}
+	convertTimes(request, now)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	totalSize := size
+	for _, unstored := range c.unstored {
+		totalSize += unstored.size
+	}
+	if totalSize > maxCollectedSize {
+		return fmt.Errorf("%w: the bucket has not taken the last %d bytes", wire.StatusOverloaded, totalSize-size)
+	}
+	if c.open != nil && c.open.size+size > archive.MaxLogObjectSize {
+		c.sealBundleLocked()
+	}
+	if c.open == nil {
+		c.open = &bundle{runs: map[string][]archive.Run{}, firstTime: now.UnixMicro()}
+		c.unstored = append(c.unstored, c.open)
+	}
+	c.open.size += size
+	for _, log := range request.Logs {
+		c.open.runs[log.Name] = archive.AppendRuns(c.open.runs[log.Name], archive.Run{TimelineID: log.TimelineID, Records: log.Records})
+		c.open.firstTime = min(c.open.firstTime, log.Records[0].Time)
+		c.chains.addRecords(log.Name, log.Records)
+		c.recordCount.Add(uint64(len(log.Records)))
+	}
+	return nil
+}
+
+// convertTimes moves the times of the records to the service's clock. They can be late by the delay of the network, but never early.
+func convertTimes(request *wire.ForwardRecords, now time.Time) {
+	minTime, sendTime := now.Add(-maxRecordAge).UnixMicro(), now.UnixMicro()
+	if request.MaxServiceTime >= minTime {
+		sendTime = min(sendTime, request.MaxServiceTime)
+	}
+	for _, log := range request.Logs {
+		for index := range log.Records {
+			record := &log.Records[index]
+			record.Time = sendTime - min(max(request.SendTime-record.Time, 0), sendTime-minTime)
+		}
+	}
+}
+
+func (c *collector) sealBundleLocked() {
+	c.bundles <- c.open
+	c.open = nil
+}
+
+func (c *collector) sealBundle(isFinal bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.open != nil && (isFinal || len(c.unstored) <= maxSmallUploadCount) {
+		c.sealBundleLocked()
+	}
+}
+
+// getStoredTime returns a time before which every accepted record is in the bucket. It allows for times that are late.
+func (c *collector) getStoredTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	storedTime := time.Now().UnixMicro()
+	for _, unstored := range c.unstored {
+		storedTime = min(storedTime, unstored.firstTime-forwardTimeout.Microseconds())
+	}
+	return time.UnixMicro(storedTime)
+}
+
+// runUploads stores the remaining records after ctx has ended. No request may arrive from then on.
+func (c *collector) runUploads(ctx context.Context) {
+	uploadCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	for ticks, done := time.Tick(bundleInterval), ctx.Done(); done != nil || len(c.bundles) > 0; {
+		select {
+		case sealed := <-c.bundles:
+			uploads.Go(func() { c.uploadBundle(uploadCtx, sealed) })
+		case <-ticks:
+			c.sealBundle(false)
+		case <-done:
+			c.sealBundle(true)
+			time.AfterFunc(finalUploadTimeout, cancel)
+			done = nil
+		}
+	}
+}
+
+func (c *collector) uploadBundle(ctx context.Context, sealed *bundle) {
+	var runs []archive.Run
+	for _, name := range slices.Sorted(maps.Keys(sealed.runs)) {
+		id := c.archive.GetSeries(name).ID
+		for _, run := range sealed.runs[name] {
+			run.SeriesID = id
+			runs = append(runs, run)
+		}
+	}
+	sealed.runs = nil
+	encoded := c.archive.EncodeBundle(*c.member.Load(), runs)
+	for err := c.archive.WriteBundle(ctx, encoded); err != nil; err = c.archive.WriteBundle(ctx, encoded) {
+		if c.reportFailure(err); clock.Sleep(ctx, bundleInterval) != nil {
+			return
+		}
+	}
+	c.bundleCount.Add(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unstored = slices.DeleteFunc(c.unstored, func(unstored *bundle) bool { return unstored == sealed })
+}

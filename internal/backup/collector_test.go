@@ -1,0 +1,154 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/url"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+const testName = "a/orders"
+
+var tenant = transport.Peer{Role: transport.RoleClient, NamePrefix: "a/"}
+
+// buildRecords returns count records that follow previous. Each writes block 0.
+func buildRecords(previous wire.Position, epoch uint64, count int) (records []wire.TimedRecord) {
+	payload := delta.AppendWholeBlock([]byte{byte(wire.RecordDeltas)}, 0, 1, make([]byte, placement.BlockSize))
+	for range count {
+		record := wire.Record{
+			Position: wire.Position{LSN: previous.LSN + 1, Size: placement.BlockSize, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: epoch, Payload: payload,
+		}
+		record.Checksum = record.ComputeChecksum()
+		records, previous = append(records, wire.TimedRecord{Record: record, Time: time.Now().UnixMicro()}), record.Position
+	}
+	return records
+}
+
+func buildRequest(name string, recordCount int) *wire.ForwardRecords {
+	return &wire.ForwardRecords{Logs: []wire.ForwardedLog{{Name: name, Records: buildRecords(wire.Position{}, 1, recordCount)}}}
+}
+
+type failingBucket struct {
+	bucket.Bucket
+	isFailing atomic.Bool
+}
+
+func (b *failingBucket) CreateObject(ctx context.Context, key string, content []byte) error {
+	if b.isFailing.Load() {
+		return errors.New("injected failure")
+	}
+	return b.Bucket.CreateObject(ctx, key, content)
+}
+
+func newTestCollector(t testing.TB) (*collector, *failingBucket) {
+	directory, err := bucket.Open((&url.URL{Scheme: "file", Path: t.TempDir()}).String())
+	require.NoError(t, err)
+	objects := &failingBucket{Bucket: directory}
+	backups, err := archive.OpenForWriting(t.Context(), objects, nil, "cluster", func(context.Context) (*placement.History, error) { return &placement.History{}, nil })
+	require.NoError(t, err)
+	return newCollector(&Copier{Archive: backups}, func(error) {}), objects
+}
+
+func TestCollectorRefusesForeignAndMalformedRecords(t *testing.T) {
+	t.Parallel()
+	c, _ := newTestCollector(t)
+	require.ErrorIs(t, c.addRecords(&tenant, buildRequest("b/orders", 1), time.Now()), wire.StatusDenied)
+	for _, peer := range []transport.Peer{{Role: transport.RoleClient, IsReadOnly: true}, {Role: transport.RoleMonitor}} {
+		require.ErrorIs(t, c.addRecords(&peer, buildRequest(testName, 1), time.Now()), wire.StatusDenied)
+	}
+	require.ErrorIs(t, c.addRecords(&tenant, buildRequest(testName, 0), time.Now()), wire.StatusInvalid)
+	for index, damage := range []func(*wire.Record){
+		func(record *wire.Record) { record.OriginEpoch++ },
+		func(record *wire.Record) { record.Size = 0 },
+		func(record *wire.Record) { record.Size = math.MaxInt64 },
+		func(record *wire.Record) { record.Exists = false },
+		func(record *wire.Record) { record.Payload = record.Payload[:5] },
+		func(record *wire.Record) { record.Payload = wire.EncodeBulkLoadCommit() },
+	} {
+		request := buildRequest(testName, 1)
+		record := &request.Logs[0].Records[0].Record
+		if damage(record); index > 0 {
+			record.Checksum = record.ComputeChecksum()
+		}
+		require.ErrorIs(t, c.addRecords(&tenant, request, time.Now()), wire.StatusInvalid, "case %d", index)
+	}
+	require.Zero(t, c.recordCount.Load())
+	require.NoError(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()))
+}
+
+func TestCollectorIsBoundedAndKeepsWhatItHasAccepted(t *testing.T) {
+	t.Parallel()
+	newTestCollector(t) // The channels of the shared compressors must not belong to the bubble.
+	synctest.Test(t, func(t *testing.T) {
+		c, objects := newTestCollector(t)
+		objects.isFailing.Store(true)
+		ctx, stop := context.WithCancel(t.Context())
+		go c.runUploads(ctx)
+		for range 60 {
+			require.NoError(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()))
+			time.Sleep(bundleInterval + time.Millisecond)
+		}
+		require.Greater(t, time.Since(c.getStoredTime()), time.Minute)
+		c.mutex.Lock()
+		c.open.size = maxCollectedSize
+		c.mutex.Unlock()
+		require.ErrorIs(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()), wire.StatusOverloaded)
+		objects.isFailing.Store(false)
+		stop()
+		time.Sleep(finalUploadTimeout)
+		require.EqualValues(t, maxSmallUploadCount+1, c.bundleCount.Load())
+		require.Zero(t, time.Since(c.getStoredTime()))
+	})
+}
+
+func TestRecordTimesDependOnlyOnTheirAge(t *testing.T) {
+	t.Parallel()
+	const now, sendTime = 1e15, 1e9
+	for _, c := range []struct{ recordTime, maxServiceTime, expected int64 }{
+		{sendTime - 7, 0, now - 7}, {sendTime - 7, now - 8e6, now - 8e6 - 7}, {sendTime - 7, now + 5, now - 7},
+		{sendTime + 7, 0, now}, {0, 0, now - maxRecordAge.Microseconds()},
+	} {
+		request := buildRequest(testName, 1)
+		request.SendTime, request.MaxServiceTime, request.Logs[0].Records[0].Time = sendTime, c.maxServiceTime, c.recordTime
+		convertTimes(request, time.UnixMicro(now))
+		require.Equal(t, c.expected, request.Logs[0].Records[0].Time, "%+v", c)
+	}
+}
+
+// FuzzForwardedRecords requires that whatever the collector accepts can be stored and regrouped.
+func FuzzForwardedRecords(f *testing.F) {
+	f.Add(codec.AppendValue(nil, buildRequest(testName, 3)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var request wire.ForwardRecords
+		if codec.DecodeValue(data, &request) != nil {
+			return
+		}
+		for _, log := range request.Logs {
+			for index := range log.Records {
+				log.Records[index].Checksum = log.Records[index].ComputeChecksum()
+			}
+		}
+		c, _ := newTestCollector(t)
+		if c.addRecords(&tenant, &request, time.Now()) == nil && c.open != nil {
+			c.uploadBundle(t.Context(), c.open)
+			require.NoError(t, RegroupBundles(t.Context(), c.archive, archive.Regrouping{Cutoff: time.Now()}))
+			stored, err := c.archive.ListSeries(t.Context())
+			require.NoError(t, err)
+			require.Len(t, stored, len(c.chains.byName))
+		}
+	})
+}

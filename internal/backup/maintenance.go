@@ -1,0 +1,67 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+)
+
+const (
+	maxPruneInterval = time.Hour
+	// A regrouping writes a segment and its marker for each database that has changed. These intervals allow 40 a second for all services.
+	minRegroupInterval         = 5 * time.Minute
+	regroupIntervalPerDatabase = 25 * time.Millisecond
+	// maxRegroupRate is the databases per second of all services together, while they regroup.
+	maxRegroupRate = 50
+	// orphanAge, after the regrouping interval, is the age at which the first service regroups the bundles of any other. The others wait three times as long.
+	orphanAge = time.Hour
+)
+
+// RegroupBundles is archive.Archive.Regroup with a spool in the temporary directory.
+func RegroupBundles(ctx context.Context, backups *archive.Archive, options archive.Regrouping) (err error) {
+	if options.SpoolSize, err = measureTemporarySpace(); err != nil {
+		return err
+	}
+	if options.Spool, err = createTemporaryFile(); err != nil {
+		return err
+	}
+	defer func() { _ = options.Spool.Close() }()
+	return backups.Regroup(ctx, options)
+}
+
+func (s *Service) regroupBundles(ctx context.Context, writer string, cutoff time.Time) {
+	s.reportFailure(ctx, "regrouping of the log has failed", RegroupBundles(ctx, s.copier.Archive, archive.Regrouping{
+		Writer: writer, Cutoff: cutoff, ExpiryTime: time.Now().Add(-s.retention), AwaitTurn: s.regroupLimiter.Wait, ReportDamage: s.schedule.requirePoints,
+	}))
+}
+
+func (s *Service) runRegroupings(ctx context.Context) {
+	for startTime := time.Now(); clock.Sleep(ctx, minRoundInterval) == nil; {
+		interval := max(minRegroupInterval, time.Duration(s.databaseCount.Load())*regroupIntervalPerDatabase)
+		if time.Since(startTime) < interval {
+			continue
+		}
+		age := interval + orphanAge
+		if startTime = time.Now(); !s.isFirstMember.Load() {
+			age *= 3
+		}
+		s.regroupBundles(ctx, *s.collector.member.Load(), startTime.Add(-age))
+	}
+}
+
+func (s *Service) runPrunes(ctx context.Context) {
+	for delay := minRoundInterval; clock.Sleep(ctx, delay) == nil; delay = min(max(s.retention/8, minRoundInterval), maxPruneInterval) {
+		cutoff := time.Now().Add(-s.retention)
+		s.regroupBundles(ctx, "", cutoff)
+		MapInParallel(s.schedule.listTargets(), func(pruned target) error {
+			result, err := pruned.series.Prune(ctx, cutoff, s.copier.Prefix)
+			if err == nil && pruned.name == "" && result.Name == "" {
+				err = pruned.series.PruneUnusedLog(ctx, time.UnixMicro(min(cutoff.UnixMicro(), pruned.listTime.UnixMicro())))
+			}
+			s.reportFailure(ctx, "prune has failed", err)
+			return err
+		})
+	}
+}

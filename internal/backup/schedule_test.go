@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+func TestOnlyAnIncompleteLogNeedsAPass(t *testing.T) {
+	t.Parallel()
+	// The first pass finds log[2]. fork has the same LSNs from log[1] on.
+	log := buildRecords(wire.Position{}, 1, 8)
+	fork := slices.Concat(log[:1], buildRecords(log[0].Position, 2, 7))
+	type batches = [][]wire.TimedRecord
+	for name, c := range map[string]struct {
+		beforeListing, afterListing batches
+		listed                      wire.TimedRecord
+		needsPass                   bool
+	}{
+		"idle":                   {nil, nil, log[2], false},
+		"complete":               {batches{log[3:5], log[5:]}, nil, log[7], false},
+		"ahead of the listing":   {batches{log[3:5]}, batches{log[5:]}, log[5], false},
+		"reordered and repeated": {batches{log[6:], log[3:4], log[3:7], log[4:5]}, nil, log[7], false},
+		"gap":                    {batches{log[3:4], log[5:]}, nil, log[7], true},
+		"missing start":          {batches{log[4:]}, nil, log[7], true},
+		"missing tail":           {batches{log[3:7]}, nil, log[7], true},
+		"deleted":                {batches{log[3:]}, nil, wire.TimedRecord{}, true},
+		"lost tail":              {batches{log[3:]}, nil, log[5], true},
+		"lost point":             {batches{fork[1:]}, nil, fork[7], true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &schedule{chains: &chainTable{}}
+			addBatches := func(added batches) {
+				time.Sleep(time.Second)
+				for _, records := range added {
+					for index := range records {
+						records[index].Time = time.Now().UnixMicro()
+					}
+					s.chains.addRecords(testName, records)
+				}
+				time.Sleep(time.Second)
+			}
+			update := func(position wire.Position, listTime time.Time) []*scheduleEntry {
+				return s.updateTargets([]target{{name: testName, position: position, listTime: listTime, history: &placement.History{}}}, listTime)
+			}
+			entry := update(log[2].Position, time.Now())[0]
+			s.startPass(entry)
+			s.finishPass(entry, PassResult{Name: testName, position: log[2].Position, stateTime: time.Now(), positionTime: time.Now()})
+			addBatches(c.beforeListing)
+			require.Equal(t, name == "gap" || name == "missing start" || name == "lost point", len(s.listEntriesWithGaps()) == 1, name)
+			listTime := time.Now()
+			addBatches(c.afterListing)
+			require.Equal(t, c.needsPass, len(update(c.listed.Position, listTime)) == 1, name)
+			require.Equal(t, c.needsPass, entry.currentTime.Before(listTime), name)
+		})
+	}
+}

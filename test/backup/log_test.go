@@ -1,0 +1,171 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sort"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+type interval struct {
+	Time    time.Time
+	EndTime time.Time `json:"end_time"`
+	Deleted bool
+}
+
+func (s *site) listIntervals() (intervals []interval) {
+	require.NoError(s.t, json.Unmarshal(s.MustRunPicket(s.listArguments("list", "orders", "--json")...), &intervals))
+	return intervals
+}
+
+// waitUntilRestorable waits until the newest state of the backup is that of "orders", and returns its hash.
+func (s *site) waitUntilRestorable() string {
+	s.t.Helper()
+	expected, path := s.hashDatabase("orders"), filepath.Join(s.t.TempDir(), "newest.db")
+	harness.WaitUntil(s.t, harness.DefaultTimeout, func() error {
+		_, err := s.RunPicket(s.listArguments("restore", "orders", "--output", path, "--overwrite")...)
+		if err == nil && hashFile(s.t, path) != expected {
+			return errors.New("the backup lacks the last commit")
+		}
+		return err
+	})
+	return expected
+}
+
+func TestLogOfEachKindOfOwnerOutlastsTheCluster(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(50))
+	running := s.startService()
+	running.waitForMetric("passes", func(count float64) bool { return count > 0 })
+	expectedHashes := map[time.Time]string{}
+	for _, startOwner := range []func() *harness.Client{
+		func() *harness.Client { return s.StartClient(harness.Driver, "orders") },
+		func() *harness.Client { return s.StartClient(harness.Extension, "orders") },
+		func() *harness.Client { return s.NewHost().StartClient(harness.Extension, "orders?share=host") },
+	} {
+		previousCount, owner := running.fetchMetric("log_records"), startOwner()
+		owner.MustExecute(slices.Repeat([]string{insertRows(5)}, 10)...)
+		running.waitForMetric("log_records", func(count float64) bool { return count >= previousCount+10 })
+		hash := s.waitUntilRestorable()
+		expectedHashes[time.Now()] = hash
+		owner.MustClose()
+	}
+	require.Less(t, running.fetchMetric("passes"), 4.0, "each owner has needed a block pass")
+	newestHash := s.hashDatabase("orders")
+	require.NoError(t, running.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, running.Wait())
+	for _, server := range slices.Concat(s.ListNodes(), s.ListMonitors()) {
+		server.Kill()
+		server.Wipe()
+	}
+	for limit, expected := range expectedHashes {
+		require.Equal(t, expected, hashFile(t, s.restoreFile(formatTimeFlag(limit))))
+	}
+	s.runBackup("prune", "--retain", "0s")
+	s.Start()
+	s.expectStatuses(s.runBackup("restore", "--all"), "orders restored")
+	require.Equal(t, newestHash, s.hashDatabase("orders"))
+	s.expectStatuses(s.runBackup("restore", "--all"), "orders skipped")
+}
+
+// change led to the content with hash at some time between startTime and endTime.
+type change struct {
+	hash               string
+	startTime, endTime time.Time
+}
+
+// Only services write this backup. A fault can follow before they have recovered from the previous one.
+func TestRandomTimesOfALoggedHistoryRestoreTheRecordedStates(t *testing.T) {
+	t.Parallel()
+	// maxTimeError allows for the delay between a commit and the service's reading of its clock.
+	const maxTimeError = 2 * time.Second
+	seed := rand.Uint64()
+	t.Logf("seed %d", seed)
+	random, s, templatePath := rand.New(rand.NewPCG(seed, 0)), startSite(t), filepath.Join(t.TempDir(), "template.db")
+	s.executeAndClose("template", createTable, insertRows(300))
+	s.MustRunPicket("db", "export", "template", templatePath)
+	s.MustRunPicket("db", "clone", "template", "orders")
+	running := s.startService()
+	changes := []change{{hash: s.waitUntilRestorable(), endTime: time.Now()}}
+	recordChange := func(action func()) {
+		startTime := time.Now()
+		action()
+		changes = append(changes, change{startTime: startTime, endTime: time.Now(), hash: s.hashDatabase("orders")})
+	}
+	recordCommits := func(statements ...string) *harness.Client {
+		owner := s.StartClient(harness.Driver, "orders?lock_timeout=60s")
+		owner.MustExecute("SELECT count(*) FROM item")
+		for _, statement := range statements {
+			recordChange(func() { owner.MustExecute(statement) })
+		}
+		return owner
+	}
+	importTemplate := func() {
+		recordChange(func() { s.MustRunPicket("db", "import", templatePath, "orders", "--overwrite") })
+	}
+	operations := []func(){
+		func() { recordCommits("PRAGMA journal_mode=WAL", insertRows(20)).Kill() },
+		func() { recordCommits(insertRows(5000), "DELETE FROM item WHERE id > 280", "VACUUM").MustClose() },
+		importTemplate,
+		func() {
+			recordChange(func() {
+				s.MustRunPicket("db", "delete", "orders")
+				s.MustRunPicket("db", "clone", "template", "orders")
+			})
+		},
+		func() {
+			s.GetNode(random.IntN(3)).Kill()
+			recordCommits(insertRows(5)).MustClose()
+			s.Start()
+		},
+		func() {
+			require.NoError(t, running.Process.Kill())
+			running = s.startService()
+		},
+	}
+	random.Shuffle(len(operations), func(i, j int) { operations[i], operations[j] = operations[j], operations[i] })
+	for _, operation := range append(operations, func() { s.loseAllNodes(); importTemplate() }) {
+		operation()
+		if recordCommits(insertRows(5)).MustClose(); random.IntN(3) > 0 {
+			s.waitUntilRestorable()
+		}
+		recordCommits(insertRows(5), "UPDATE item SET value = randomblob(900) WHERE id % 50 = 0").MustClose()
+	}
+	s.waitUntilRestorable()
+	require.NoError(t, running.Process.Kill())
+
+	intervals, restoredHashes := s.listIntervals(), map[string]bool{}
+	for index, next := range changes[1:] {
+		start := changes[index].endTime
+		limit, path := start.Add(time.Duration(random.Int64N(int64(next.endTime.Sub(start))))), filepath.Join(t.TempDir(), "restored.db")
+		covering := intervals[sort.Search(len(intervals), func(index int) bool { return intervals[index].Time.After(limit) })-1]
+		if covering.Deleted {
+			s.expectError("had been deleted", "restore", "orders", "--output", path, formatTimeFlag(limit))
+			continue
+		}
+		stateTime := s.runBackup("restore", "orders", "--output", path, formatTimeFlag(limit))[0].Time
+		require.WithinRange(t, stateTime, covering.Time, limit)
+		// The state must have existed at its stated time, and have lasted until the limit or the start of a listed gap.
+		hash, lastTime := hashFile(t, path), slices.MinFunc([]time.Time{limit, covering.EndTime}, time.Time.Compare)
+		var expectedHashes []string
+		for index, recorded := range changes {
+			if recorded.startTime.Before(stateTime) && (index+1 == len(changes) || lastTime.Sub(changes[index+1].endTime) < maxTimeError) {
+				expectedHashes = append(expectedHashes, recorded.hash)
+			}
+		}
+		require.Contains(t, expectedHashes, hash, "limit %v, state of %v, intervals %v", limit, stateTime, intervals)
+		restoredHashes[hash] = true
+	}
+	t.Logf("%d distinct states of %d, in %d intervals", len(restoredHashes), len(changes), len(intervals))
+	s.runBackup("verify")
+}
