@@ -95,4 +95,14 @@ The table grows by linear hashing, one bucket at a time. Shrinking drops blocks 
 ## Readers without a lease
 
 Each had its own namespace in the cache. A namespace now belongs to a position of the log. Transactions at that position share it, and an unused one moves forward with the log.
-The blocks are still lost if a checkpoint trims the records in between. Comparing the checksums of a stripe could keep them, and is not built.
+
+If a checkpoint trims the records in between, the reader starts a new namespace. A query for 300 unchanged rows in 80 MiB then had 300 misses.
+
+| Option | Verdict |
+|---|---|
+| Ask the nodes which blocks have changed since a position | Reasoned: it needs a new request, and a proof that the position is in the same history |
+| Compare all cached blocks when the transaction starts | Reasoned: a point query would wait for the whole cache |
+| **At the first miss in a stripe, list its checksums, and move the matching blocks** | Kept. The backup already has the request, and a matching checksum needs no proof |
+
+That query now has 21 misses, and takes 23 to 24 ms instead of 34 to 46, on loopback and four shared cores.
+Wrong guess: a list costs about as much as a miss. It takes 1.1 ms, or eight misses, so fewer blocks than that are fetched again. The gain grows with the cached share of a stripe, which is 1.5% here.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
 )
 
@@ -30,6 +31,29 @@ func TestReadersOfAProcessShareCachedBlocks(t *testing.T) {
 		owner.requireCommit(5, "second")
 		s.requireRead(pool[1], owner.state)
 		s.requireEqual("blocks that the second reader has fetched", pool[1].volume.GetStatus().FetchedBlockCount, uint64(0))
+	})
+}
+
+func TestReaderKeepsUnchangedBlocksAcrossACheckpoint(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Layout.StripeBlockCount = 16 }, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.requireSuccess("commit", owner.fillBlocks(0, 32, 'a'))
+		reader := s.openFollowerOn(memberLetters, "")
+		s.requireRead(reader, owner.state)
+		countFetchedBlocks := func(value string) uint64 {
+			owner.requireCommit(21, value+" in a stripe")
+			s.requireSuccess("close", owner.closeSession())
+			defer s.blockCheckpoints()()
+			owner = s.openOn(memberLetters)
+			owner.requireCommit(6, value+" in the log")
+			previousCount := reader.volume.GetStatus().FetchedBlockCount
+			s.requireRead(reader, owner.state)
+			return reader.volume.GetStatus().FetchedBlockCount - previousCount
+		}
+		// Each commit changes block 0, whose fetch has four blocks.
+		s.requireEqual("fetched blocks", countFetchedBlocks("first"), uint64(6))
+		s.blockMessages(selectTypes("", &wire.ListChecksums{}))
+		s.requireEqual("all blocks are fetched without checksums", countFetchedBlocks("second") >= 32, true)
 	})
 }
 

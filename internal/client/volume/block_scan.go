@@ -76,9 +76,9 @@ func (s BlockScanner) planRequests(blocks []uint64) (requests []blockset.Set) {
 func (s BlockScanner) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
 	readers, readerCtx := errgroup.WithContext(ctx)
 	readers.SetLimit(scanConcurrency)
-	stripeSize, end := uint64(s.layout.StripeBlockCount), firstBlock+uint64(len(checksums))
+	end := firstBlock + uint64(len(checksums))
 	for next := firstBlock; next < end && readerCtx.Err() == nil; {
-		blocks := blockset.Range{First: next, End: min(end, next+wire.MaxListedChecksumCount, next-next%stripeSize+stripeSize)}
+		blocks := blockset.Range{First: next, End: min(end, s.findChecksumRange(next).End)}
 		readers.Go(func() (err error) {
 			defer panics.Capture(&err)
 			return s.readStripeChecksums(readerCtx, blocks, checksums[blocks.First-firstBlock:blocks.End-firstBlock])
@@ -88,20 +88,34 @@ func (s BlockScanner) ReadChecksums(ctx context.Context, firstBlock uint64, chec
 	return cmp.Or(readers.Wait(), ctx.Err())
 }
 
-func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockset.Range, checksums []uint64) error {
-	content := s.state.takeSealedSnapshot()
-	defer s.state.releaseSnapshot()
-	copy(checksums, s.listPinnedChecksums(ctx, blocks, &content))
-	chunks := chunkFinder{chunkStore: s.getChunkStore()}
+// findChecksumRange returns the stripe of block, or the part of it whose checksums one request can list.
+func (d *database) findChecksumRange(block uint64) blockset.Range {
+	return blockset.FindTransfer(d.layout, wire.MaxListedChecksumCount, block)
+}
+
+// listKnownChecksums sets checksums[block-blocks.First] for each of blocks whose checksum the commit log or a replica has.
+func (r *reader) listKnownChecksums(ctx context.Context, blocks blockset.Set, checksums []uint64) error {
+	content := r.state.takeSealedSnapshot()
+	defer r.state.releaseSnapshot()
+	copy(checksums, r.listPinnedChecksums(ctx, blocks.Range, &content))
+	chunks := chunkFinder{chunkStore: r.getChunkStore()}
 	defer chunks.releaseSlot()
 	for _, sealed := range content.sealedLayers {
-		for offset := range checksums {
-			if latest, err := chunks.findChange(sealed, blocks.First+uint64(offset)); err != nil {
+		for offset := range blocks.GetCount() {
+			block := blocks.GetBlock(offset)
+			if latest, err := chunks.findChange(sealed, block); err != nil {
 				return err
 			} else if latest != nil {
-				checksums[offset] = latest.Checksum
+				checksums[block-blocks.First] = latest.Checksum
 			}
 		}
+	}
+	return nil
+}
+
+func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockset.Range, checksums []uint64) error {
+	if err := s.reader.listKnownChecksums(ctx, blockset.Set{Range: blocks}, checksums); err != nil {
+		return err
 	}
 	var unknownBlocks []uint64
 	for offset, checksum := range checksums {
@@ -116,9 +130,9 @@ func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockset.R
 
 // listPinnedChecksums returns nil if the shard is empty at the checkpoint, or no replica answers.
 // The caller then reads the blocks, which repeats its requests, replaces a lost pin and reports a lasting failure.
-func (s BlockScanner) listPinnedChecksums(ctx context.Context, blocks blockset.Range, content *snapshot) []uint64 {
-	shard := s.layout.GetShard(blocks.First)
-	pin, release, err := s.follower.BorrowPin(ctx, shard)
+func (r *reader) listPinnedChecksums(ctx context.Context, blocks blockset.Range, content *snapshot) []uint64 {
+	shard := r.layout.GetShard(blocks.First)
+	pin, release, err := r.session.(readerSession).BorrowPin(ctx, shard)
 	if err != nil {
 		return nil
 	}

@@ -217,6 +217,9 @@ func (f *fetch) cacheBlockLocked(block uint64, content []byte, priority blockcac
 			priority = blockcache.Prefetched
 		}
 		r.state.cache.PutUnchanged(r.state.getKey(block), content, priority)
+		if r.state.cachedVersion != nil {
+			r.state.readerGroup.addStripe(r.findChecksumRange(block).First, r.state.namespace.Load())
+		}
 	}
 }
 

@@ -76,8 +76,11 @@ func (r *reader) readCached(part segment, awaitsRequests *bool) bool {
 		*awaitsRequests = isFound
 	}
 	if !isFound {
-		r.counters.cacheMisses.Add(1)
-		return false
+		if r.counters.cacheMisses.Add(1); r.state.readerGroup == nil {
+			return false
+		}
+		r.revalidateStripe(part.block)
+		return r.state.cache.Inspect(key, part.copyFrom)
 	}
 	r.counters.cacheHits.Add(1)
 	if priority == blockcache.Prefetched {

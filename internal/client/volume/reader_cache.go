@@ -28,13 +28,15 @@ type readerGroup struct {
 	mutex       sync.Mutex
 	volumeCount int
 	versions    []*cachedVersion
+	// namespacesByStripe has the source for revalidateStripe, by the first block of the stripe.
+	namespacesByStripe map[uint64]uint64
 }
 
 // adjustReaderCount adds difference to the number of volumes in the group of name, which ends with the last of them.
 func (m *Manager) adjustReaderCount(name string, difference int) *readerGroup {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	group := cmp.Or(m.readerGroups[name], new(readerGroup))
+	group := cmp.Or(m.readerGroups[name], &readerGroup{namespacesByStripe: map[uint64]uint64{}})
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	if group.volumeCount += difference; group.volumeCount > 0 {
@@ -72,6 +74,7 @@ func (g *readerGroup) dropVersions() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.versions = nil
+	clear(g.namespacesByStripe)
 }
 
 // acquireVersionLocked selects the cached blocks for the end of log, which must be the memtable's head.
