@@ -178,7 +178,7 @@ func (a *appMachine) endPhase(index int) {
 func (a *appMachine) finishRun(ctx context.Context) {
 	if ctx.Err() == nil && a.requireHost(ctx, len(a.plan.Phases)) {
 		a.finishTenant()
-		a.host.QueueTasks(bench.TaskScan)
+		a.host.QueueScans()
 		a.reportProblem("scan the databases", a.host.WaitForTasks(ctx))
 	}
 	a.copyLedgers()
@@ -187,7 +187,7 @@ func (a *appMachine) finishRun(ctx context.Context) {
 func (a *appMachine) copyLedgers() {
 	a.updateRecord(func(record *machineRecord) {
 		for index, database := range a.databases {
-			record.Owners[index].Ledger = database.ReadLedger()
+			record.Owners[index].Ledger = database.ReadPoolLedger()
 		}
 	})
 }

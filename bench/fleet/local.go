@@ -28,7 +28,7 @@ func newRunCommand() *cobra.Command {
 	flags, printReports := addShapeFlags(command), addReportFlag(command)
 	command.Flags().BoolVar(&flags.usesDriver, "driver", false, "use the Go driver of the fleet command in --bin, instead of the extension")
 	command.Flags().BoolVar(&flags.usesAgent, "agent", false, "give all client processes one agent, as share=host does; its CPU time counts as that of the first process")
-	command.Flags().IntVar(&flags.ConnectionCount, "connections", 0, "connections to each database, which share its arrivals (default one)")
+	flags.addPoolFlags()
 	faults := command.Flags().StringArray("fault", nil, "repeat the last phase while its busiest node has this `fault`: pause, kill, restart, wipe (restart it empty), "+
 		"or the directory of a cgroup to move it to; each further --fault adds a phase for the same node")
 	nodeCgroup := command.Flags().String("node-cgroup", "", "move all nodes to the cgroup with this `directory`, to limit their page cache")

@@ -25,6 +25,7 @@ const (
 	// faultWipe restarts a node on an empty data directory.
 	faultWipe            = "wipe"
 	recoveryPollInterval = time.Second
+	copiedSizeCounter    = "repair_pulled_bytes"
 )
 
 // localFaults are the values of --fault other than the directory of a cgroup.
@@ -117,7 +118,7 @@ func (f *faultInjector) observeRecovery(ctx context.Context, recovery *bench.Rec
 		var copiedSizes []float64
 		for index, sample := range f.runner.SampleNodes(ctx) {
 			getIncrease := func(name string) float64 { return max(sample.Counters[name]-initial[index].Counters[name], 0) }
-			copiedSizes = append(copiedSizes, getIncrease("repair_pulled_bytes"))
+			copiedSizes = append(copiedSizes, getIncrease(copiedSizeCounter))
 			recovery.CopiedBytes += copiedSizes[index]
 			recovery.HintBytes += getIncrease("hint_bytes")
 			recovery.ReplayedHintBytes += getIncrease("repair_replayed_bytes")

@@ -24,10 +24,14 @@ func newLoopbackCommand() *cobra.Command {
 	}
 	flags, writeReport := addPlanFlags(command), addOutputFlags(command)
 	nodeCount := command.Flags().Int("nodes", 5, "number of storage nodes")
+	var zoneCount uint8
+	addZoneFlag(command, &zoneCount)
 	setUpDuration := command.Flags().Duration("set-up", 10*time.Second, "time to start the cluster and fill the databases")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return runInDirectory(flags.dataDirectory, func(c *cluster) error {
-			t := topology{directory: c.directory.GetPath("cluster"), picketPath: flags.build.getPath("picket"), nodeCount: *nodeCount, firstPort: deployment.DefaultNodePort}
+			t := topology{
+				directory: c.directory.GetPath("cluster"), picketPath: flags.build.getPath("picket"), nodeCount: *nodeCount, firstPort: deployment.DefaultNodePort, zoneCount: zoneCount,
+			}
 			// Random addresses keep concurrent runs apart.
 			for prefix := fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256)); len(t.hosts) < min(*nodeCount, 254); {
 				t.hosts = append(t.hosts, fmt.Sprint(prefix, len(t.hosts)+1))

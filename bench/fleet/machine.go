@@ -186,6 +186,7 @@ func (m *machine) sampleSeconds(ctx context.Context) {
 			record.Seconds[second].BusyPercent = int(100 * usage.Machines[0].GetBusyFraction())
 			for _, node := range usage.Nodes {
 				record.Seconds[second].RecordCount += int(node.Increases[bench.RecordCounter])
+				record.Seconds[second].CopiedSize += int(node.Increases[copiedSizeCounter])
 			}
 		})
 	}

@@ -147,6 +147,7 @@ func addPlanFlags(command *cobra.Command) *planFlags {
 	f, flags := &planFlags{shapeFlags: addShapeFlags(command)}, command.Flags()
 	command.Long += "\n\n" + describeEventFlags() + "\n" + describeShapes()
 	f.mix.addFlags(flags)
+	f.addPoolFlags()
 	flags.StringVar(&f.path, "plan", "", "`file` with the flags of one --phase in each line; # starts a comment")
 	flags.StringVar(&f.referencePath, "reference-program", "", "`path` of the program that a phase with --reference runs; see bench/fleet/reference.go")
 	flags.StringVar(&f.dataDirectory, "data", "", "`directory` for temporary data (default $TMPDIR or /var/tmp)")
@@ -210,6 +211,8 @@ func (f *planFlags) validateLastPhase(p *plan) error {
 		{Flag: "loaded-successors", Value: true, Expected: "a process outside the failed racks", IsValid: p.listOwners(len(p.Phases)) != nil},
 		{Flag: "tenant", Value: e.Tenant, Expected: "import, or after that vacuum or scan", IsValid: e.Tenant == "" ||
 			slices.Contains([]string{tenantImport, tenantVacuum, tenantScan}, e.Tenant) && p.hasImport()},
+		// The verification allows one unknown commit for each owner, and a failed pool can leave several.
+		{Flag: "connections", Value: last.Load.ConnectionCount, Expected: "1 with --app-fault", IsValid: last.Load.ConnectionCount <= 1 || e.AppFault == ""},
 		{Flag: "reference", Value: true, Expected: "--reference-program, and no other event",
 			IsValid: !e.IsReference || f.referencePath != "" && e.NodeFault+e.AppFault+e.Tenant == ""},
 		{Flag: "medium-rows", Value: f.mix.MediumRowCount, Expected: fmt.Sprintf("at least %d with --wide-rate", bench.MinWideRowCount),

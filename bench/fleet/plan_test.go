@@ -65,6 +65,8 @@ func TestInvalidPhaseNamesItsFlag(t *testing.T) {
 		_, err := parsePlan(t, "server", 5, "--phase", text)
 		require.ErrorContains(t, err, expected)
 	}
+	_, err := parsePlan(t, "pool", 5, "--phase", "--app-fault kill")
+	require.ErrorContains(t, err, "--connections is 8")
 }
 
 func TestMergedHistogramHasPercentilesWithinOnePercent(t *testing.T) {
@@ -77,6 +79,15 @@ func TestMergedHistogramHasPercentilesWithinOnePercent(t *testing.T) {
 	for _, percent := range []float64{1, 50, 99} {
 		require.InEpsilon(t, percent, halves[1].getPercentile(percent), 0.01)
 	}
+}
+
+func TestRebuildRateOmitsLostNodesAndTheLostTimeout(t *testing.T) {
+	p, err := parsePlan(t, "server", 5, "--phase", "--warmup 0s --duration 10s --node-fault lose --nodes 1")
+	require.NoError(t, err)
+	record := &machineRecord{Seconds: make([]secondRecord, p.getEnd()), Phases: make([]phaseRecord, 1)}
+	record.Seconds[5].CopiedSize, record.Seconds[7].CopiedSize = 500e6, 700e6
+	expected := result{Measure: "Rebuild per remaining node", Value: "100 MB/s for 3 s", Target: "120 MB/s", Verdict: "MISSED"}
+	require.Contains(t, (&run{plan: p, records: []*machineRecord{record}}).evaluatePhase(0, 0), expected)
 }
 
 func TestPlanVerifiesEveryDatabaseAcrossFaults(t *testing.T) {

@@ -44,6 +44,8 @@ type secondRecord struct {
 	BusyPercent int
 	// RecordCount is the number of commit records that the machine's nodes have appended.
 	RecordCount int
+	// CopiedSize is the bytes of blocks that they have copied from other nodes.
+	CopiedSize int
 }
 
 // phaseRecord describes the duration of one phase on one machine.

@@ -71,6 +71,10 @@ func addShapeFlags(command *cobra.Command) *shapeFlags {
 	return f
 }
 
+func (f *shapeFlags) addPoolFlags() {
+	f.command.Flags().IntVar(&f.ConnectionCount, "connections", 0, "connections to each database, which share its arrivals (default one)")
+}
+
 // listPhases returns the phases of shape, without the path of the client configuration.
 func (f *shapeFlags) listPhases(shape string) ([]bench.Options, error) {
 	if shapes[shape] == "" {

@@ -18,6 +18,9 @@ const (
 	// A machine that loses maxStolenShare of its CPU time to the hypervisor can set the p99 of all, with or without a fault.
 	maxStolenShare = 0.1
 
+	// minRebuildRate is in bytes per second and node.
+	minRebuildRate = 120e6
+
 	maxStartSeconds       = 15
 	maxFirstCommitSeconds = 12
 	maxFullRateSeconds    = 15
@@ -82,6 +85,7 @@ func (r *run) evaluatePhase(index int, baselineRate float64) []result {
 		e.compareSmallCommits("p99", r.records, maxOperationRatio)
 	case own.NodeFault == faultLose:
 		e.evaluateOperation("Three copies of all data", maxLostRackRatio)
+		e.evaluateRebuild()
 	case own.NodeFault != "":
 		e.evaluateNodeFault()
 	case own.Tenant != "":
@@ -196,6 +200,27 @@ func (e *evaluation) evaluateNodeFault() {
 	e.addFigure("Processes whose stream's group has it", "%d", len(users))
 	e.compareSmallCommits("Their p99", users, maxNodeFaultRatio)
 	e.compareLatency("Their p99 of 300 pages", users, maxNodeFaultRatio, seriesWide)
+}
+
+// evaluateRebuild covers the seconds from the first to the last copy, since the wait for the lost timeout would dilute its figures.
+func (e *evaluation) evaluateRebuild() {
+	measureRate := func(w window) float64 {
+		return computeMean(e.records, w, func(second secondRecord) int { return second.CopiedSize }) * float64(len(e.records))
+	}
+	var seconds []int
+	for second := e.during.start; second < e.during.end; second++ {
+		if measureRate(window{second, second + 1}) > 0 {
+			seconds = append(seconds, second)
+		}
+	}
+	if len(seconds) == 0 {
+		return
+	}
+	e.during = window{seconds[0], seconds[len(seconds)-1] + 1}
+	nodeRate := measureRate(e.during) / float64(e.NodeCount-len(e.listFaultyNodes(&e.phase.Event)))
+	e.addFigure("Rebuild per remaining node", "%.0f MB/s for %d s", nodeRate/1e6, e.during.end-e.during.start)
+	e.setTarget(nodeRate >= minRebuildRate, "%.0f MB/s", minRebuildRate/1e6)
+	e.compareLatency("p99 in those seconds", e.records, maxLostRackRatio, smallSeries...)
 }
 
 func (e *evaluation) evaluateTakeover() {

@@ -30,6 +30,20 @@ type topology struct {
 	directory, picketPath string
 	hosts, monitors       []string
 	nodeCount, firstPort  int
+	// zoneCount is 0 for a cluster without zones.
+	zoneCount uint8
+}
+
+func addZoneFlag(command *cobra.Command, zoneCount *uint8) {
+	command.Flags().Uint8Var(zoneCount, "zones", 0, "number of zones; host and monitor I are in zone I modulo that number (default none)")
+}
+
+// formatZone returns the option of `picket cluster init` for the host or monitor with index.
+func (t *topology) formatZone(index int) string {
+	if t.zoneCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf(",zone=zone-%d", index%int(t.zoneCount))
 }
 
 // writeConfiguration passes initFlags to `picket cluster init`.
@@ -42,10 +56,10 @@ func (t *topology) writeConfiguration(ctx context.Context, initFlags []string) e
 	for index := range t.nodeCount {
 		hostIndex := index % len(t.hosts)
 		// Each node emulates a host of the fleet, however few machines run them.
-		arguments = append(arguments, "--node", fmt.Sprintf("%s:%d,rack=rack-%d,host=host-%d", t.hosts[hostIndex], t.firstPort+index/len(t.hosts), hostIndex%rackCount, index))
+		arguments = append(arguments, "--node", fmt.Sprintf("%s:%d,rack=rack-%d,host=host-%d", t.hosts[hostIndex], t.firstPort+index/len(t.hosts), hostIndex%rackCount, index)+t.formatZone(hostIndex))
 	}
-	for _, monitor := range t.monitors {
-		arguments = append(arguments, "--monitor", monitor)
+	for index, monitor := range t.monitors {
+		arguments = append(arguments, "--monitor", monitor+t.formatZone(index))
 	}
 	return runQuietly(ctx, t.picketPath, arguments...)
 }
@@ -66,6 +80,7 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&t.monitors, "monitors", nil, "addresses of the monitors")
 	flags.IntVar(&t.nodeCount, "nodes", 120, "number of storage nodes")
 	flags.IntVar(&t.firstPort, "port", deployment.DefaultNodePort, "port of the first node on each host")
+	addZoneFlag(command, &t.zoneCount)
 	return command
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,6 +93,19 @@ func (h *Host) runPeerTasks(ctx context.Context, task Task) error {
 		}
 	}
 	return h.WaitForTasks(ctx)
+}
+
+// QueueScans queues TaskScan for the first connection to each database.
+func (h *Host) QueueScans() {
+	for _, pool := range h.listPools() {
+		pool[0].QueueTask(TaskScan)
+	}
+}
+
+// ReadPoolLedger is ReadLedger for a result of AddDatabase, with the changes and errors of its peers.
+func (d *HostDatabase) ReadPoolLedger() Ledger {
+	pools := d.host.listPools()
+	return pools[slices.IndexFunc(pools, func(pool hostPool) bool { return pool[0] == d })].mergeLedgers()
 }
 
 // mergeLedgers returns the ledger of the first connection, with the changes and errors of all.

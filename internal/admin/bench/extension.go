@@ -85,9 +85,7 @@ func (w hostWorker) runStep(ctx context.Context, request *workerRequest, respons
 		if err := w.runPeerTasks(ctx, TaskClose); err != nil {
 			return err
 		}
-		for _, pool := range w.listPools() {
-			pool[0].QueueTask(TaskScan)
-		}
+		w.QueueScans()
 		defer func() { response.VerifiedCount = w.countVerified() }()
 	}
 	return w.WaitForTasks(ctx)
