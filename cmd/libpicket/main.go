@@ -21,7 +21,7 @@ func init() {
 	heapgoal.Follow(engine.GetHeapGoal)
 	// The runtime would end the process after a write to a closed stderr. signals.c keeps the host's action.
 	signal.Ignore(syscall.SIGPIPE)
-	go sqlitevfs.ServeHandoffs()
+	sqlitevfs.StartDispatchers()
 }
 
 func main() {}

@@ -203,7 +203,8 @@ static const char *start_first_thread(void) {
     if (failure != NULL) {
         return failure;
     }
-    if (!picket_enable_handoff() || !has_free_descriptors()) {
+    picket_enable_handoff();
+    if (!has_free_descriptors()) {
         return "too few file descriptors are free: raise RLIMIT_NOFILE (ulimit -n)";
     }
     static bool has_starter;

@@ -42,6 +42,9 @@ func (p *poller) serveBatch() {
 	if len(p.batch) == 0 {
 		return
 	}
+	if p.startBatch != nil {
+		p.startBatch()
+	}
 	p.readBatch(0, p.previousInputSize)
 	if p.readsTwice && p.frameCount.Load() >= minRereadFrameCount {
 		readCount := len(p.batch)

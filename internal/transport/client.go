@@ -37,6 +37,7 @@ type Client struct {
 	classes     [ClassCount]*classGroup
 	counters    trafficCounters
 	wakeQueue   wakeQueue
+	resumeQueue resumeQueue
 	replyReader replyReader
 
 	expectsLockedThreads bool
@@ -80,8 +81,10 @@ func NewClient(tlsConfig *tls.Config, options ClientOptions) *Client {
 		c.classes[class].recoversPanics = true
 	}
 	c.classes[ClassBulk].buffers.freeList = make(chan *[]byte, freeBulkBufferCount)
-	// In the Go scheduler, the thread that reads a frame's last acknowledgement can go on to run its leader.
-	c.classes[ClassCommit].blocksThread = false
+	commits := c.classes[ClassCommit]
+	commits.startBatch, commits.finishBatch = c.resumeQueue.startBatch, c.resumeQueue.finishBatch
+	// The first processor that a blocking poller may keep is for ClassRead.
+	commits.blocksThread = commits.blocksThread && commits.maxPollerCount > 1
 	options.Revocations.Subscribe(c.applyRevocations)
 	return c
 }

@@ -13,6 +13,8 @@ import (
 )
 
 type pollerOptions struct {
+	// startBatch, if set, is called before the first frame of each batch is handled.
+	startBatch func()
 	// finishBatch, if set, is called after the frames of all readable streams are handled.
 	finishBatch func()
 	// reportLoad, if set, is called before each wait for events, with the end of the previous one.

@@ -40,9 +40,13 @@ type clientSignal struct {
 	client *Client
 }
 
-// ExpectLockedThreads makes the client's signals wait on futexes, and must precede the first of them. That is much cheaper
+// ExpectLockedThreads makes the client's signals wait on futexes, and must precede its first use. That is much cheaper
 // for a goroutine that is locked to its thread, as every callback from C is, but it occupies a thread for each wait.
-func (c *Client) ExpectLockedThreads() { c.expectsLockedThreads = true }
+func (c *Client) ExpectLockedThreads() {
+	c.expectsLockedThreads = true
+	// Without coroutines, the poller gains nothing from keeping one of the host's processors.
+	c.classes[ClassCommit].pollerOptions = pollerOptions{recoversPanics: true}
+}
 
 // NewSignal returns a signal for the completions of network.
 func NewSignal(network Network) Signal {

@@ -16,21 +16,25 @@ func TestSignalHoldsOneNotification(t *testing.T) {
 	lockedClient.ExpectLockedThreads()
 	for name, network := range map[string]transport.Network{"futex": lockedClient, "client": f.createClient(), "channel": nil} {
 		t.Run(name, func(t *testing.T) {
-			signal := transport.NewSignal(network)
-			signal.Notify()
-			signal.Notify()
-			if !signal.Wait(testTimeout) {
-				t.Error("Wait missed an earlier notification")
-			}
-			const timeout = 5 * time.Millisecond
-			if startTime := time.Now(); signal.Wait(timeout) || time.Since(startTime) < timeout {
-				t.Errorf("Wait without a notification returned true or returned before %v", timeout)
-			}
-			time.AfterFunc(timeout, signal.Notify)
-			if !signal.Wait(testTimeout) {
-				t.Error("Wait missed a later notification")
-			}
+			checkSignal(t, transport.NewSignal(network))
 		})
+	}
+}
+
+func checkSignal(t *testing.T, signal transport.Signal) {
+	t.Helper()
+	signal.Notify()
+	signal.Notify()
+	if !signal.Wait(testTimeout) {
+		t.Error("Wait missed an earlier notification")
+	}
+	const timeout = 5 * time.Millisecond
+	if startTime := time.Now(); signal.Wait(timeout) || time.Since(startTime) < timeout {
+		t.Errorf("Wait without a notification returned true or returned before %v", timeout)
+	}
+	time.AfterFunc(timeout, signal.Notify)
+	if !signal.Wait(testTimeout) {
+		t.Error("Wait missed a later notification")
 	}
 }
 

@@ -16,10 +16,20 @@ func TestWriteTakesOneHandoffAndReadTakesNone(t *testing.T) {
 	const directory = "internal/client/"
 	cluster := startCluster(t)
 	extensionPath := harness.BuildPatchedExtension(t,
-		harness.Patch{Path: directory + "sqlitevfs/handoff.go", Function: "serveRequest", Statement: "engine.HandoffCount.Add(1)"},
-		harness.Patch{Path: directory + "engine/injected.go", Declarations: `package engine; import "sync/atomic"; var HandoffCount atomic.Int64`},
-		harness.Patch{Path: directory + "engine/file.go", Function: "runPragma",
-			Statement: `if name == "picket_handoff_count" { return fmt.Sprint(HandoffCount.Load()), nil }`})
+		harness.Patch{Path: directory + "sqlitevfs/request.go", Function: "serveCall", Statement: "engine.HandoffCount.Add(1)"},
+		harness.Patch{Path: directory + "engine/injected.go", Declarations: `package engine; import "sync/atomic"
+			var HandoffCount, blockedCount atomic.Int64; var blocksCommit atomic.Bool; var unblocked = make(chan struct{})`},
+		harness.Patch{Path: directory + "engine/async_commit.go", Function: "offerCoroutineLocked",
+			Statement: "if blocksCommit.Swap(false) { blockedCount.Add(1); <-unblocked }"},
+		harness.Patch{Path: directory + "engine/file.go", Function: "runPragma", Statement: `switch name {
+			case "picket_handoff_count": return fmt.Sprint(HandoffCount.Load()), nil
+			case "picket_blocked_count": return fmt.Sprint(blockedCount.Load()), nil
+			case "picket_block_commit": blocksCommit.Store(true); return "ok", nil
+			case "picket_unblock_commits": close(unblocked); return "ok", nil }`})
+	t.Run("BlockedCommitsDelayNoOtherCall", func(t *testing.T) {
+		command := cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/blocked_commits.py"), extensionPath)
+		require.Equal(t, "1 1 1 1 1 1 1\n", runCommand(t, command))
+	})
 	for database, arguments := range map[string][2]string{
 		"rollback":      {"1", "PRAGMA journal_mode=DELETE"},
 		"rollback-pool": {"2", "PRAGMA journal_mode=DELETE"},

@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 )
 
 var (
@@ -45,10 +46,11 @@ func getRefusal(mode engineabi.CommitMode) error {
 type file struct {
 	database    *Database
 	state       engineabi.FileState
-	transaction *volume.Transaction // Nil unless there are uncommitted writes.
-	wal         *walHandle          // Nil in the rollback modes.
-	queue       []byte              // Call.Queue of the running call.
-	queueError  error               // See applyQueue.
+	transaction *volume.Transaction  // Nil unless there are uncommitted writes.
+	wal         *walHandle           // Nil in the rollback modes.
+	queue       []byte               // Call.Queue of the running call.
+	caller      *coroutine.Coroutine // Call.Coroutine of the running call.
+	queueError  error                // See applyQueue.
 	prefetcher  btree.Prefetcher
 	asyncFetch  volume.AsyncFetch
 	// fetchedOffset is that of the page of the last Session.StartRead, until the prefetcher has seen it. Else it is 0.
@@ -281,6 +283,7 @@ func (f *file) commit() error {
 			return err
 		}
 	}
+	f.offerCoroutineLocked(transaction)
 	return f.database.commitLocked(transaction)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/spillfile"
+	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -45,6 +46,8 @@ type Call struct {
 	Queue []byte
 	// State is the memory for the FileState of a worker's OpOpen.
 	State *engineabi.FileState
+	// Coroutine is nil, or the caller of ServeCall. It parks while a commit waits for its quorum, and must not block after the call.
+	Coroutine *coroutine.Coroutine
 }
 
 func (c Call) getFlag() bool { return c.Argument != 0 }
@@ -111,9 +114,9 @@ func (s *Session) ServeCall(c Call) (reply Reply) {
 	if c.Operation == engineabi.OpClose {
 		defer s.files.removeValue(c.Handle)
 	}
-	f.queue = c.Queue
+	f.queue, f.caller = c.Queue, c.Coroutine
 	reply = convertError(f, errorCode, selected.serveFile(f, c))
-	f.queue = nil
+	f.queue, f.caller = nil, nil
 	f.publishState(reply.Code != engineabi.SQLiteOK)
 	return reply
 }

@@ -13,6 +13,7 @@ import (
 // and every later read of those pages is one of the main file at a snapshot. The WAL index is private too, and is kept by the
 // glue. Nothing recovers this WAL, so it has no checksums. See journal/private-wal-index.md.
 type walHandle struct {
+	file     *file
 	database *Database
 	state    *engineabi.FileState
 	claims   *engineabi.Claims
@@ -58,7 +59,7 @@ func (f *file) openWAL() error {
 		d.publishEmptyWALLocked()
 	}
 	f.state.Snapshot = engineabi.Snapshot{}
-	f.wal, f.isCacheStale = &walHandle{database: d, state: &f.state, claims: f.claims, frames: pagestore.NewBuffer(findSpillDirectory)}, false
+	f.wal, f.isCacheStale = &walHandle{file: f, database: d, state: &f.state, claims: f.claims, frames: pagestore.NewBuffer(findSpillDirectory)}, false
 	return nil
 }
 

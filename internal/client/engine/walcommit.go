@@ -97,6 +97,7 @@ func (h *walHandle) storeFrames(size int64) (err error) {
 		transaction.Rollback()
 		return err
 	}
+	h.file.offerCoroutineLocked(transaction)
 	return h.database.commitLocked(transaction)
 }
 

@@ -55,7 +55,8 @@ const (
 
 // streamEntry is the one record that a writer has in flight.
 type streamEntry struct {
-	writer   *Writer
+	writer *Writer
+	// signal can differ between records, so other writers read it only while the state is entryWaiting.
 	signal   transport.Signal
 	record   wire.Record
 	group    placement.LogGroup
@@ -147,8 +148,9 @@ func (s *stream) releaseRecords(count int) {
 	s.queue = slices.Delete(s.queue, 0, 1)
 	s.startFrameLocked(leader, now)
 	s.mutex.Unlock()
+	signal := leader.signal
 	leader.state.Store(uint32(entryLeading))
-	leader.signal.Notify()
+	signal.Notify()
 }
 
 // replicateFrame sets the state of each entry in the frame of leader.
@@ -163,9 +165,10 @@ func (s *stream) replicateFrame(leader *streamEntry) (err error) {
 			if w.parts[index].hasQuorum {
 				state = entryCommitted
 			}
-			if e.state.Store(uint32(state)); e != leader {
+			if e != leader {
 				leader.followers = append(leader.followers, e.signal)
 			}
+			e.state.Store(uint32(state))
 		}
 		transport.NotifyAll(leader.followers)
 		leader.followers = leader.followers[:0]

@@ -30,6 +30,9 @@ func (w *Writer) hasUnverifiedContent() bool {
 // replicateCommit is replicateRecord for the record of commit, which may have staged content.
 func (w *Writer) replicateCommit(record wire.Record, commit *Commit) error {
 	if len(commit.Chunks) == 0 && wire.GetRecordKind(record.Payload) != wire.RecordBulkLoadCommit {
+		if commit.Coroutine != nil && len(record.Payload) <= cluster.MaxCommitClassPayloadSize {
+			return w.replicateInCoroutine(record, commit.Coroutine)
+		}
 		return w.replicateRecord(record, timing.OperationTimeout)
 	}
 	w.hasStagedContent.Store(true)

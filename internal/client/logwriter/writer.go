@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/forwarder"
 	"github.com/pumice-fleetworks/picket/internal/client/lease"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -29,6 +30,8 @@ type Commit struct {
 	Chunks []wire.ChunkID
 	// Origin is wire.Checkpoint.Origin, which locates the shards of a bulk load.
 	Origin string
+	// Coroutine is nil, or the caller. After a successful Append it may be running on a poller, and must not block.
+	Coroutine *coroutine.Coroutine
 }
 
 // Writer appends the records of one database. Beside the caller's commits it has its own
@@ -69,6 +72,8 @@ type Writer struct {
 	group  placement.LogGroup
 	stream *stream
 	entry  streamEntry
+	// coroutineSignal is the signal of entry during replicateInCoroutine.
+	coroutineSignal *transport.CoroutineSignal
 }
 
 // Status describes a writer.
@@ -85,6 +90,7 @@ func (s *Streams) NewWriter(ownerLease *lease.Lease) *Writer {
 	w := &Writer{client: s.client, streams: s, lease: ownerLease, lock: make(chan struct{}, 1), checkpointRequests: make(chan struct{}, 1)}
 	w.entry.writer, w.entry.signal = w, transport.NewSignal(s.client.Network)
 	w.Backup = s.forwarder.NewQueue(ownerLease.Name)
+	w.coroutineSignal = transport.NewCoroutineSignal(s.client.Network)
 	ownerLease.SetLog(w)
 	return w
 }
@@ -167,6 +173,21 @@ func (w *Writer) replicateRecord(record wire.Record, timeout time.Duration) erro
 		w.setCommitted(record.Position, w.unfinished != nil)
 		w.Backup.AddRecord(&record, record.OriginEpoch != w.lease.GetEpoch())
 	}
+	return err
+}
+
+// replicateInCoroutine is replicateRecord for a record in a frame, all of whose waits park caller.
+func (w *Writer) replicateInCoroutine(record wire.Record, caller *coroutine.Coroutine) error {
+	blockingSignal, isCommitted := w.entry.signal, false
+	defer func() {
+		if w.entry.signal = blockingSignal; !isCommitted {
+			caller.Detach() // The handling of an error or a panic may block.
+		}
+	}()
+	w.coroutineSignal.SetWaiter(caller)
+	w.entry.signal = w.coroutineSignal
+	err := w.replicateRecord(record, timing.OperationTimeout)
+	isCommitted = err == nil
 	return err
 }
 

@@ -60,6 +60,13 @@ func (v *Versions) SaveBlock(commitNumber uint64, blockIndex uint32, content []b
 	return err
 }
 
+// HasSpillFile reports whether the other methods may wait for the disk. Only SaveBlock makes it true.
+func (v *Versions) HasSpillFile() bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.slots.buffer.spill != nil
+}
+
 func (v *Versions) hasCommitLocked(commitNumber uint64) bool {
 	return len(v.layers) > 0 && v.layers[len(v.layers)-1].endNumber == commitNumber
 }

@@ -33,7 +33,7 @@ typedef struct {
 } picket_call;
 
 enum { REQUEST_PENDING, REQUEST_AWAITED, REQUEST_COMPLETE };
-enum { MAX_GAP_NANOSECONDS = 200000 };
+enum { MAX_GAP_NANOSECONDS = 200000, DISPATCHER_COUNT = 4 };
 
 // A call in progress, on the stack of its thread.
 typedef struct picket_request {
@@ -56,7 +56,9 @@ typedef struct {
     uintptr_t newest_request;
     uint32_t is_polled; // A goroutine will look at newest_request without a notification.
     int32_t busy_count; // The requests being served, plus 1 if the process has a single core.
-    int descriptor;     // The eventfd for notifications.
+    bool is_enabled;
+    // A futex word for each dispatcher. Whoever clears it wakes that dispatcher.
+    uint32_t is_sleeping[DISPATCHER_COUNT];
 } picket_request_queue;
 
 extern picket_request_queue picket_requests;

@@ -3,7 +3,6 @@
 // async-signal-safe.
 #include <linux/futex.h>
 #include <sched.h>
-#include <sys/eventfd.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
@@ -25,19 +24,16 @@ static __thread struct {
 
 _Static_assert(OPERATION_COUNT <= 64, "slow_operations needs a bit for each operation");
 
-picket_request_queue picket_requests = {.descriptor = -1};
+picket_request_queue picket_requests;
 picket_request_queue *picket_current_queue = &picket_requests;
 
 const char *(*picket_ensure_runtime)(void);
 
 void picketServeRequest(picket_request *request); // In request.go.
 
-bool picket_enable_handoff(void) {
-    if (picket_requests.descriptor < 0) {
-        picket_reserve_standard_descriptors();
-        picket_requests.descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
-    }
-    return picket_requests.descriptor >= 0;
+void picket_enable_handoff(void) {
+    picket_reserve_standard_descriptors();
+    picket_requests.is_enabled = true;
 }
 
 int64_t picket_read_boot_time(void) {
@@ -57,8 +53,12 @@ static void submit_request(picket_request *request) {
     bool is_polled = LOAD(queue->is_polled);
     // The first request notifies for all, but a handler that calls exit may have interrupted it.
     if (!is_polled && (next == 0 || request->message.operation == OP_CLOSE_DATABASES)) {
-        // Unlike write, this is no cancellation point.
-        syscall(SYS_write, queue->descriptor, &(uint64_t){1}, sizeof(uint64_t));
+        for (int index = 0; index < DISPATCHER_COUNT; index++) {
+            if (COMPARE_AND_SWAP(queue->is_sleeping[index], &(uint32_t){1}, 0)) {
+                syscall(SYS_futex, &queue->is_sleeping[index], FUTEX_WAKE_PRIVATE, 1);
+                break;
+            }
+        }
     }
 }
 

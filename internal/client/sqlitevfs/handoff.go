@@ -5,72 +5,87 @@ package sqlitevfs
 import "C"
 
 import (
-	"os"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
-	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/platform/blocking"
+	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// fallbackPollInterval applies if the runtime's poller has refused the eventfd.
-const fallbackPollInterval = time.Millisecond
-
 var requestQueue = &C.picket_requests
 
-// workerPool runs each handed-off request on a goroutine of its own, since any of them can block.
-// A worker outlives its request, so that the next one finds a grown stack.
+// workerPool runs each handed-off request on a coroutine of its own, since any of them can block.
 type workerPool struct {
 	newestRequest *atomic.Pointer[request]
 	isPolled      *atomic.Uint32
 	busyCount     *atomic.Int32
-
-	mutex sync.Mutex
-	// idleWorkers is a stack, whose top is the likeliest to be in the processor's cache.
-	idleWorkers []chan *request
+	// inlineCount is the number of dispatchers that are running a commit, or are about to.
+	inlineCount atomic.Int32
+	workers     coroutine.Pool[*request]
 }
 
-// ServeHandoffs serves the calls that follow picket_enable_handoff. It never returns.
-func ServeHandoffs() {
+// StartDispatchers starts to serve the calls that follow picket_enable_handoff.
+func StartDispatchers() {
 	pool := &workerPool{
 		newestRequest: (*atomic.Pointer[request])(unsafe.Pointer(&requestQueue.newest_request)),
 		isPolled:      (*atomic.Uint32)(unsafe.Pointer(&requestQueue.is_polled)),
 		busyCount:     (*atomic.Int32)(unsafe.Pointer(&requestQueue.busy_count)),
 	}
+	pool.workers.Serve = pool.serveChain
 	if runtime.GOMAXPROCS(0) == 1 {
 		pool.busyCount.Add(1)
 	}
-	var batch transport.SendBatch
-	notifications, err := os.NewFile(uintptr(requestQueue.descriptor), "eventfd").SyscallConn()
-	if err != nil {
-		panic(err)
-	}
-	// The runtime's poller is edge-triggered, so it reports each write without a read.
-	err = notifications.Read(func(uintptr) (isDone bool) {
-		pool.startRequests(&batch)
-		return false
-	})
-	engine.GetLogger().Error("cannot wait for the eventfd, so calls are polled", "error", err, "interval", fallbackPollInterval)
-	for range time.Tick(fallbackPollInterval) {
-		pool.startRequests(&batch)
+	for index := range requestQueue.is_sleeping {
+		go pool.runDispatcher((*uint32)(&requestQueue.is_sleeping[index]))
 	}
 }
 
-// startRequests runs on the goroutine of ServeHandoffs. The cache misses of one pass share their packets.
+// runDispatcher sleeps in the kernel, because a wake-up through the runtime's poller would wake a second thread.
+func (p *workerPool) runDispatcher(isSleeping *uint32) {
+	var batch transport.SendBatch
+	for {
+		atomic.StoreUint32(isSleeping, 1)
+		if p.newestRequest.Load() == nil {
+			// After any error the queue is examined again.
+			_, _ = blocking.RunSyscall(syscall.SYS_FUTEX, uintptr(unsafe.Pointer(isSleeping)), C.FUTEX_WAIT_PRIVATE, 1, 0)
+		}
+		atomic.StoreUint32(isSleeping, 0)
+		p.startRequests(&batch)
+		blocking.Yield() // This thread can run the new goroutines before another has woken.
+	}
+}
+
+// startRequests is one pass of a dispatcher. Its cache misses share their packets.
 func (p *workerPool) startRequests(batch *transport.SendBatch) {
 	var buffer [64]*request
+	var firstCommit *request
 	for _, r := range p.takeRequests(buffer[:0]) {
-		if !p.startRead(r, batch) {
-			p.startRequest(r)
+		if firstCommit == nil && r.getCall().IsCommit() {
+			firstCommit = r
+		} else if !p.startRead(r, batch) {
+			go p.workers.StartCall(r)
 		}
 	}
 	batch.Flush()
+	if firstCommit != nil {
+		p.startCommit(firstCommit)
+	}
+}
+
+// startCommit runs r until it waits for its quorum. It can block before that, so one dispatcher always stays free.
+func (p *workerPool) startCommit(r *request) {
+	defer p.inlineCount.Add(-1)
+	if p.inlineCount.Add(1) < C.DISPATCHER_COUNT {
+		p.workers.StartCall(r)
+	} else {
+		go p.workers.StartCall(r)
+	}
 }
 
 // startRead leaves the reads of a lone chain to a worker, which spins for the replies.
@@ -80,7 +95,7 @@ func (p *workerPool) startRead(r *request, batch *transport.SendBatch) (isStarte
 	}
 	p.busyCount.Add(1)
 	r.code = engineabi.SQLiteOK
-	if isStarted = session.StartRead(engine.Call{Message: (*engineabi.Message)(unsafe.Pointer(&r.message))}, r, batch); !isStarted {
+	if isStarted = session.StartRead(r.getCall(), r, batch); !isStarted {
 		p.busyCount.Add(-1)
 	}
 	return isStarted
@@ -101,41 +116,27 @@ func (p *workerPool) takeRequests(buffer []*request) []*request {
 	return buffer
 }
 
-func (p *workerPool) startRequest(r *request) {
-	p.mutex.Lock()
-	last := len(p.idleWorkers) - 1
-	if last < 0 {
-		p.mutex.Unlock()
-		go p.runWorker(r)
-		return
-	}
-	worker := p.idleWorkers[last]
-	p.idleWorkers = p.idleWorkers[:last]
-	p.mutex.Unlock()
-	worker <- r
-}
-
-func (p *workerPool) runWorker(r *request) {
-	requests := make(chan *request, 1)
-	for {
-		if r = p.serveRequest(r); r == nil {
-			p.mutex.Lock()
-			p.idleWorkers = append(p.idleWorkers, requests)
-			p.mutex.Unlock()
-			r = <-requests
-		}
+func (p *workerPool) serveChain(r *request, caller *coroutine.Coroutine) {
+	for r != nil {
+		r = p.serveRequest(r, caller)
 	}
 }
 
 // serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
-func (p *workerPool) serveRequest(r *request) *request {
+func (p *workerPool) serveRequest(r *request, caller *coroutine.Coroutine) *request {
 	if r.message.operation == C.OP_WAIT_FOR_LOCK { // A sleep is no load that should end the spinning of others.
-		r.serveCall()
+		r.serveCall(nil)
 		r.wakeCaller()
 		return nil
 	}
-	p.busyCount.Add(1)
-	r.serveCall()
+	// A lone chain spins for its replies and its next request, which a poller must not do.
+	if isLoneChain := p.busyCount.Add(1) == 1 && bool(r.is_chained); !isLoneChain && r.getCall().IsCommit() {
+		r.serveCall(caller)
+		p.busyCount.Add(-1)
+		r.wakeCaller()
+		return nil
+	}
+	r.serveCall(nil)
 	shouldPoll := p.busyCount.Add(-1) == 0 && bool(r.is_chained) && p.isPolled.CompareAndSwap(0, 1)
 	r.wakeCaller()
 	if !shouldPoll {
@@ -150,7 +151,7 @@ func (p *workerPool) serveRequest(r *request) *request {
 		return nil
 	}
 	for _, other := range requests[1:] {
-		p.startRequest(other)
+		go p.workers.StartCall(other)
 	}
 	return requests[0]
 }

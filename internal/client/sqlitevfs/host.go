@@ -19,7 +19,7 @@ import (
 func init() {
 	engine.SetHost(engine.Host{
 		GetVariable:      getHostVariable,
-		AreCallsDirect:   func() bool { return requestQueue.descriptor < 0 },
+		AreCallsDirect:   func() bool { return !bool(requestQueue.is_enabled) },
 		CountLiteralURIs: func() uint64 { return uint64(C.picket_get_literal_uri_count()) },
 	})
 }

@@ -9,11 +9,11 @@
 #include "call.h"
 
 // Starts the Go runtime unless it has started, and returns NULL or the reason for a failure. If it
-// is set, as in the extension, every call into Go is a hand-off to ServeHandoffs.
+// is set, as in the extension, every call into Go is a hand-off to handoff.go.
 extern const char *(*picket_ensure_runtime)(void)__attribute__((visibility("hidden")));
 
-// Precedes the start of that runtime. It fails without a free file descriptor.
-bool picket_enable_handoff(void);
+// Precedes the start of that runtime.
+void picket_enable_handoff(void);
 
 // Starts a Go runtime in a forked child, and returns its queue or NULL. A Go host has no such
 // routine.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 )
 
 var (
@@ -22,21 +23,27 @@ var (
 type request C.picket_request
 
 //export picketServeRequest
-func picketServeRequest(r *C.picket_request) { (*request)(r).serveCall() }
+func picketServeRequest(r *C.picket_request) { (*request)(r).serveCall(nil) }
 
-func (r *request) serveCall() {
+func (r *request) getCall() engine.Call {
 	message := (*engineabi.Message)(unsafe.Pointer(&r.message))
-	if message.Operation == engineabi.OpClose {
-		pinner, _ := pinnersByHandle.LoadAndDelete(message.Handle)
+	return engine.Call{Message: message, Payload: getBytes(r.payload, r.message.payload_size), Queue: getBytes(r.queue, r.queue_capacity)}
+}
+
+func (r *request) serveCall(caller *coroutine.Coroutine) {
+	call := r.getCall()
+	call.Coroutine = caller
+	if call.Operation == engineabi.OpClose {
+		pinner, _ := pinnersByHandle.LoadAndDelete(call.Handle)
 		pinner.(*runtime.Pinner).Unpin()
 	}
-	reply := session.ServeCall(engine.Call{Message: message, Payload: getBytes(r.payload, r.message.payload_size), Queue: getBytes(r.queue, r.queue_capacity)})
+	reply := session.ServeCall(call)
 	r.code = C.int(reply.Code)
 	if reply.Cause != nil {
 		r.log_size = C.int(reply.EncodeLog(getBytes(unsafe.Pointer(&r.log), C.TEXT_CAPACITY)))
 	}
-	if message.Operation == engineabi.OpOpen && reply.Code == engineabi.SQLiteOK {
-		r.shareMemory(uint32(message.Result))
+	if call.Operation == engineabi.OpOpen && reply.Code == engineabi.SQLiteOK {
+		r.shareMemory(uint32(call.Result))
 	}
 }
 

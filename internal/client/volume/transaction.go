@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -18,6 +19,15 @@ type Transaction struct {
 	// has removed. A later block is zeros unless it is dirty.
 	inheritedBlockCount uint64
 	stream              blockStream
+	caller              *coroutine.Coroutine
+}
+
+// SetCoroutine directly precedes Commit, and sets its quorum.Commit.Coroutine. It does nothing
+// for a transaction with dirtyBlocks, whose end can wait for a spill file or an upload.
+func (t *Transaction) SetCoroutine(caller *coroutine.Coroutine) {
+	if !t.stream.isEnded {
+		t.caller = caller
+	}
 }
 
 // Rollback discards the writes. It does nothing if the transaction has finished.
@@ -197,7 +207,7 @@ func (t *Transaction) storePayload(payload []byte, isInline bool) (err error) {
 	if err := c.session.DelayWrite(c.ctx, len(payload)); err != nil {
 		return err
 	}
-	return c.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload})
+	return c.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload, Coroutine: t.caller})
 }
 
 // encodeDeltas returns the payload, unless the commit needs chunks.
