@@ -104,6 +104,20 @@ func TestUntrustedCertificatesAreRejected(t *testing.T) {
 	}
 }
 
+func TestServerWithAClientCertificateNeedsTheNamedIdentity(t *testing.T) {
+	f := newFixture(t)
+	callServer := func(serverTLS *tls.Config, expected transport.Peer) error {
+		listener, endpoint := f.openListener()
+		serverTLS.ClientCAs, endpoint.ServerName = f.createTLS(clientPeer).ClientCAs, expected.GetURI().String()
+		f.serveListener(listener, serverTLS, echoHandler)
+		return f.callServer(f.createClient(), endpoint)
+	}
+	service, tenant := transport.Peer{Role: transport.RoleClient}, transport.Peer{Role: transport.RoleClient, NamePrefix: "a/"}
+	require.NoError(t, callServer(f.createTLS(service), service))
+	require.ErrorIs(t, callServer(f.createTLS(tenant), service), transport.ErrUntrusted)
+	require.ErrorIs(t, callServer(newFixture(t).createTLS(service), service), transport.ErrUntrusted)
+}
+
 func TestNewCertificateIsValidDespiteClockSkew(t *testing.T) {
 	f := newFixture(t)
 	_, endpoint := f.startServer(echoHandler)

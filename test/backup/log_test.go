@@ -13,6 +13,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/security"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -76,6 +80,42 @@ func TestLogOfEachKindOfOwnerOutlastsTheCluster(t *testing.T) {
 	s.expectStatuses(s.runBackup("restore", "--all"), "orders restored")
 	require.Equal(t, newestHash, s.hashDatabase("orders"))
 	s.expectStatuses(s.runBackup("restore", "--all"), "orders skipped")
+}
+
+func TestServiceRefusesARevokedCertificate(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.MustRunPicket("cluster", "add-client", "--dir", s.Directory, "shop", "--prefix", "shop/")
+	s.startService().waitForMetric("healthy", func(isHealthy float64) bool { return isHealthy == 1 })
+	var services []wire.BackupService
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if services = harness.Fetch[*wire.BackupServiceList](s.GetNode(0), &wire.ListBackupServices{}).Services; len(services) == 0 {
+			return errors.New("node 0 lists no service")
+		}
+		return nil
+	})
+	// The revocation renews the original files.
+	shop, err := config.LoadClient(filepath.Join(s.Directory, "shop.json"))
+	require.NoError(t, err)
+	pair, err := security.ReadKeyPair(shop.CertificateFile, shop.KeyFile)
+	require.NoError(t, err)
+	shop.CertificateFile, shop.KeyFile = filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
+	require.NoError(t, pair.Save(shop.CertificateFile, shop.KeyFile))
+	network := s.ConnectNetwork(s.SaveClientConfig(shop))
+	forwardLogs := func(logs ...wire.ForwardedLog) error {
+		endpoint := transport.Endpoint{Address: services[0].Address, ServerName: services[0].Identity}
+		_, err := transport.Call(t.Context(), network, endpoint, transport.ClassBulk, &wire.ForwardRecords{Logs: logs})
+		return err
+	}
+	require.NoError(t, forwardLogs())
+	require.ErrorIs(t, forwardLogs(wire.ForwardedLog{Name: "blog/posts"}), wire.StatusDenied)
+	s.MustRunPicket("cluster", "revoke", "--dir", s.Directory, "shop")
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if err := forwardLogs(); !errors.Is(err, transport.ErrUntrusted) {
+			return errors.Join(errors.New("the service has not refused the certificate"), err)
+		}
+		return nil
+	})
 }
 
 // change led to the content with hash at some time between startTime and endTime.

@@ -95,6 +95,15 @@ func checkBucketContract(t *testing.T, url string) {
 	content, err := objects.ReadObject(ctx, "a/b/1")
 	require.NoError(t, err)
 	require.Equal(t, "a/b/1", string(content))
+	content, err = objects.ReadRange(ctx, "a/b/1", 2, 3)
+	require.NoError(t, err)
+	require.Equal(t, "b/1", string(content))
+	for _, offset := range []int64{3, 9} {
+		_, err = objects.ReadRange(ctx, "a/b/1", offset, 3)
+		require.ErrorIs(t, err, bucket.ErrTruncated)
+	}
+	_, err = objects.ReadRange(ctx, "a/b/3", 0, 1)
+	require.ErrorIs(t, err, bucket.ErrNotFound)
 	for range 2 {
 		require.NoError(t, objects.DeleteObject(ctx, "a/b/1"))
 	}

@@ -4,9 +4,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -59,6 +63,53 @@ func FuzzDecodeObject(f *testing.F) {
 					}
 				}
 			}
+		}
+	})
+}
+
+// The backup in testdata has a base, a segment and a bundle.
+func TestLogOfFormatVersion1IsRestored(t *testing.T) {
+	directory, err := filepath.Abs("testdata/1/log")
+	require.NoError(t, err)
+	objects, err := bucket.Open((&url.URL{Scheme: "file", Path: directory}).String())
+	require.NoError(t, err)
+	stored, err := Open(t.Context(), objects, testSecret)
+	require.NoError(t, err)
+	state, err := stored.NewLogReader().FindState(t.Context(), stored.GetSeries(testName), nil)
+	require.NoError(t, err)
+	file, err := os.Create(path.Join(t.TempDir(), "restored.db"))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(state.Extract(t.Context(), file, func(int64) {}), file.Close()))
+	content, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	require.Equal(t, "8333a32d5ea6cf063c65a13e2cbd791156bee6758f3df513e538b9b5dc324bcd", fmt.Sprintf("%x", sha256.Sum256(content)))
+}
+
+// FuzzDecodeLog takes its input as a directory, as a run that is replayed despite its wrong end, and as the name of a log object.
+func FuzzDecodeLog(f *testing.F) {
+	entry := runEntry{seriesID: strings.Repeat("0", 32), last: Mark{LSN: 1}, storedSize: 1}
+	record := wire.Record{Position: wire.Position{Size: 2 * blockSize}, Payload: delta.AppendWholeBlock([]byte{byte(wire.RecordDeltas)}, 1, 5, make([]byte, blockSize))}
+	f.Add(codec.AppendValue(nil, &runDirectory{entries: []runEntry{entry}}))
+	f.Add(codec.AppendValue(nil, &runContent{&entry, []wire.TimedRecord{{Record: record}, {Record: record}}}))
+	f.Add([]byte("0000000000000001-0000000000000002-0000000000000003-0000000000000004.0000005.stored"))
+	file, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	require.NoError(f, err)
+	f.Cleanup(func() { _ = file.Close() })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var directory, decoded runDirectory
+		if codec.DecodeValue(data, &directory) == nil {
+			require.NoError(t, codec.DecodeValue(codec.AppendValue(nil, &directory), &decoded))
+			require.Equal(t, directory, decoded)
+		}
+		content, replayer := runContent{entry: &entry}, replayer{file: file}
+		require.Error(t, codec.DecodeValue(data, &content))
+		for index := range content.records {
+			_ = replayer.addRecord(t.Context(), &content.records[index].Record)
+		}
+		_ = replayer.applyChanges(t.Context())
+		for _, object := range parseLogNames(logDirectory, []string{string(data)}) {
+			require.True(t, strings.HasPrefix(string(data), path.Base(object.key)))
+			require.Less(t, object.directorySize, int64(bucket.MaxObjectSize))
 		}
 	})
 }

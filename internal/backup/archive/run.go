@@ -90,7 +90,7 @@ func listChanges(record *wire.Record) iter.Seq2[delta.Block, error] {
 	return func(yield func(delta.Block, error) bool) {
 		for remaining := record.Payload[min(len(record.Payload), 1):]; len(remaining) > 0; {
 			change, rest, err := delta.ParseBlock(remaining)
-			if blockCount := placement.CountBlocks(record.Size); err == nil && change.Index >= blockCount {
+			if blockCount := placement.CountBlocks(min(record.Size, placement.MaxDatabaseSize)); err == nil && change.Index >= blockCount {
 				err = fmt.Errorf("it changes block %d of %d", change.Index, blockCount)
 			}
 			if remaining = rest; !yield(change, err) || err != nil {

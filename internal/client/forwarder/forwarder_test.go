@@ -1,0 +1,154 @@
+package forwarder
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/client/cluster"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
+)
+
+// fakeNetwork answers as the nodes and as the services. The service at "paused" never answers, and that at "full" refuses.
+type fakeNetwork struct {
+	clusterMap *placement.Map
+
+	mutex        sync.Mutex
+	services     []wire.BackupService
+	requestCount int
+	// lsns is indexed by the address of the service, a space, and the name.
+	lsns map[string][]uint64
+}
+
+func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	n.mutex.Lock()
+	reply := &wire.Reply{HasBackupService: len(n.services) > 0}
+	switch n.requestCount++; request := request.(type) {
+	case *wire.GetMap:
+		reply.Body = &wire.MapUpdate{Update: n.clusterMap.CreateUpdate(0)}
+	case *wire.ListBackupServices:
+		reply.Body = &wire.BackupServiceList{Services: slices.Clone(n.services)}
+	case *wire.ForwardRecords:
+		for _, log := range request.Logs {
+			for _, record := range log.Records {
+				n.lsns[endpoint.Address+" "+log.Name] = append(n.lsns[endpoint.Address+" "+log.Name], record.LSN)
+			}
+		}
+	}
+	if n.mutex.Unlock(); endpoint.Address == "full" {
+		reply.Status = wire.StatusOverloaded
+	}
+	if endpoint.Address != "paused" {
+		completion.Complete(reply, nil)
+	}
+}
+
+func newService(group, member, address string) wire.BackupService {
+	return wire.BackupService{Group: group, Member: member, Address: address, Identity: "picket://client"}
+}
+
+func runTest(t *testing.T, services []wire.BackupService, test func(*testing.T, *Forwarder, *fakeNetwork)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		nodes := []placement.Node{{ID: 1, Address: "a:1"}, {ID: 2, Address: "b:1"}, {ID: 3, Address: "c:1"}}
+		clusterMap, err := placement.CreateMap(placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 1024}, 10*time.Second, nodes)
+		require.NoError(t, err)
+		network := &fakeNetwork{clusterMap: clusterMap, services: services, lsns: map[string][]uint64{}}
+		startTime := time.Now()
+		client := cluster.NewClient(cluster.Options{Network: network, Seeds: make([]transport.Endpoint, 1), Clock: func() time.Duration { return time.Since(startTime) }})
+		defer client.AwaitBackground()
+		defer client.CancelBackground()
+		require.NoError(t, client.EnsureMap(t.Context()))
+		client.PostRequest(client.GetView(), 1, transport.ClassControl, &wire.Probe{})
+		network.requestCount = 0
+		test(t, New(client), network)
+	})
+}
+
+func addRecord(queue *Queue, lsn uint64, size int) {
+	payload := make([]byte, size)
+	payload[0] = byte(wire.RecordDeltas)
+	queue.AddRecord(&wire.Record{Position: wire.Position{LSN: lsn, Exists: true}, Payload: payload}, false)
+}
+
+func advanceClock(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+func TestNothingIsQueuedOrSentWithoutAService(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		queue := f.NewQueue("orders")
+		addRecord(queue, 1, 10)
+		advanceClock(wire.AnnouncementLifetime + time.Second)
+		network.services = nil
+		addRecord(queue, 2, 10)
+		advanceClock(time.Second)
+		network.requestCount = 0
+		addRecord(queue, 3, 10)
+		require.Empty(t, queue.batches)
+		advanceClock(time.Hour)
+		require.Zero(t, network.requestCount)
+		require.Equal(t, map[string][]uint64{"first orders": {1}}, network.lsns)
+	})
+}
+
+func TestOneAllowedMemberOfEachGroupGetsTheRecords(t *testing.T) {
+	otherPrefix, otherTenant := newService("prefix", "0", "x"), newService("tenant", "0", "y")
+	otherPrefix.NamePrefix, otherTenant.Identity = "b/", "picket://client?prefix=b%2F"
+	services := []wire.BackupService{newService("g", "0", "0"), newService("h", "0", "only"), otherPrefix, otherTenant, newService("g", "1", "1")}
+	runTest(t, services, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		expected := map[string][]uint64{}
+		for index := range 20 {
+			name, member := fmt.Sprint("a/", index), "0"
+			if wire.RankBackupMember(name, "1") > wire.RankBackupMember(name, "0") {
+				member = "1"
+			}
+			queue := f.NewQueue(name)
+			addRecord(queue, 1, 10)
+			addRecord(queue, 2, maxRequestSize)
+			expected[member+" "+name], expected["only "+name] = []uint64{1, 2}, []uint64{1, 2}
+		}
+		advanceClock(wire.ForwardInterval)
+		require.Equal(t, expected, network.lsns)
+	})
+}
+
+func TestPausedServiceCostsBoundedMemoryAndNoOtherServicesRecords(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "paused"), newService("h", "0", "healthy")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		const recordCount = 2 * maxQueuedSize / maxRequestSize
+		queue := f.NewQueue("orders")
+		for lsn := range uint64(recordCount) {
+			addRecord(queue, lsn, maxRequestSize)
+			synctest.Wait()
+			require.LessOrEqual(t, f.destinations[0].getSize(), maxQueuedSize)
+		}
+		require.Len(t, network.lsns["healthy orders"], recordCount)
+		startTime := time.Now()
+		for range 3 {
+			queue.StartFlush()
+			queue.AwaitFlush(t.Context())
+		}
+		require.Equal(t, flushTimeout, time.Since(startTime))
+	})
+}
+
+func TestRestartedServiceGetsTheRefusedRecords(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "full")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		queue := f.NewQueue("orders")
+		addRecord(queue, 1, 10)
+		advanceClock(2 * wire.AnnouncementInterval)
+		network.services[0].Address = "restarted"
+		addRecord(queue, 2, 10)
+		queue.StartFlush()
+		queue.AwaitFlush(t.Context())
+		require.Equal(t, []uint64{1, 2}, network.lsns["restarted orders"])
+	})
+}
