@@ -70,10 +70,13 @@ func AppendChildIndexes(indexes []uint32, content []byte) []uint32 {
 }
 
 func (p page) appendChildIndexes(indexes []uint32) []uint32 {
-	for cellIndex := range p.countCells() + 1 {
-		indexes = append(indexes, p.getChildIndex(cellIndex))
+	// Most misses follow a read of an interior page. A loop over getChildIndex takes several times as long.
+	cellCount, pointers, maxOffset := p.countCells(), p.getCellPointers(), len(p.content)-pageNumberSize
+	for cellIndex := range cellCount {
+		offset := min(int(binary.BigEndian.Uint16(pointers[cellIndex*cellPointerSize:])), maxOffset)
+		indexes = append(indexes, binary.BigEndian.Uint32(p.content[offset:])-1)
 	}
-	return indexes
+	return append(indexes, p.getChildIndex(cellCount))
 }
 
 // findChildIndex returns the child of an interior table page that covers rowID.

@@ -1,6 +1,7 @@
 package readahead
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
@@ -21,6 +22,8 @@ const (
 type pageList struct {
 	pageSize    uint64
 	pageIndexes []uint32
+	// bounds includes the blocks of all pages. It saves a random read the search of most lists.
+	bounds blockset.Range
 	// listIndex is the index in pageIndexes of the last read, and direction is 1 or -1 from the second read on.
 	listIndex, direction int
 	// readCount is the length of the scan, and requestedCount the number of pages after listIndex that it has requested.
@@ -44,6 +47,11 @@ func (r *Tracker) AddPageList(pageSize int, appendIndexes func([]uint32) []uint3
 	}
 	list := r.pageLists.moveToFront(index)
 	*list = pageList{pageSize: uint64(pageSize), pageIndexes: appendIndexes(list.pageIndexes[:0])}
+	minIndex, maxIndex := uint32(math.MaxUint32), uint32(0)
+	for _, pageIndex := range list.pageIndexes {
+		minIndex, maxIndex = min(minIndex, pageIndex), max(maxIndex, pageIndex)
+	}
+	list.bounds = blockset.Range{First: list.getPageBlocks(minIndex).First, End: list.getPageBlocks(maxIndex).End}
 }
 
 func (p *pageLists) moveToFront(index int) *pageList {
@@ -67,7 +75,11 @@ func (l *pageList) countRemainingPages() int {
 }
 
 func (l *pageList) getBlocks(listIndex int) blockset.Range {
-	offset := uint64(l.pageIndexes[listIndex]) * l.pageSize
+	return l.getPageBlocks(l.pageIndexes[listIndex])
+}
+
+func (l *pageList) getPageBlocks(pageIndex uint32) blockset.Range {
+	offset := uint64(pageIndex) * l.pageSize
 	return blockset.Range{First: offset / blockSize, End: (offset + l.pageSize + blockSize - 1) / blockSize}
 }
 
@@ -95,7 +107,7 @@ func (l *pageList) continueScan(block uint64) bool {
 
 // startScan restarts the scan at block, if the list has it.
 func (l *pageList) startScan(block uint64) bool {
-	if len(l.pageIndexes) == 0 {
+	if !l.bounds.IncludesBlock(block) {
 		return false
 	}
 	// A block can hold several small pages.
@@ -111,7 +123,7 @@ func (l *pageList) startScan(block uint64) bool {
 // recordRead returns the list whose scan a read of block continues or, if mayStart, starts. Else it returns nil.
 func (p *pageLists) recordRead(block uint64, isMiss, mayStart bool) *pageList {
 	for index := range p {
-		if list := &p[index]; list.continueScan(block) {
+		if list := &p[index]; list.bounds.IncludesBlock(block) && list.continueScan(block) {
 			if isMiss {
 				// The cache may have evicted the whole window, and a scan that waits for each page would lose the next one too.
 				list.requestedCount = 0
