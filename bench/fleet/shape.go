@@ -73,6 +73,7 @@ func addShapeFlags(command *cobra.Command) *shapeFlags {
 
 func (f *shapeFlags) addPoolFlags() {
 	f.command.Flags().IntVar(&f.ConnectionCount, "connections", 0, "connections to each database, which share its arrivals (default one)")
+	f.command.Flags().BoolVar(&f.UsesGroupCommit, "group-commit", false, "open each connection with group_commit=1")
 }
 
 // listPhases returns the phases of shape, without the path of the client configuration.

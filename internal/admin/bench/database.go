@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
@@ -39,13 +38,8 @@ type Database struct {
 
 // NewDatabase returns the database with index under options.Prefix. It is not open yet.
 func NewDatabase(options *Options, keys *KeySampler, index int) *Database {
-	name := options.GetDatabaseName(index)
-	dataSourceName := "file:" + url.PathEscape(name)
-	if options.ConfigPath != "" {
-		dataSourceName += "?config=" + url.PathEscape(options.ConfigPath)
-	}
 	return &Database{
-		name: name, driverName: "picket", dataSourceName: dataSourceName,
+		name: options.GetDatabaseName(index), driverName: "picket", dataSourceName: options.FormatURI(index),
 		options: options, keys: keys, random: rand.New(rand.NewPCG(options.Seed, uint64(index))),
 	}
 }

@@ -14,7 +14,14 @@ import (
 
 // FormatURI returns the URI with which a Host opens the database with index.
 func (o *Options) FormatURI(index int) string {
-	return fmt.Sprintf("file:%s?vfs=picket&config=%s", url.PathEscape(o.GetDatabaseName(index)), url.PathEscape(o.ConfigPath))
+	uri := "file:" + url.PathEscape(o.GetDatabaseName(index)) + "?vfs=picket"
+	if o.ConfigPath != "" {
+		uri += "&config=" + url.PathEscape(o.ConfigPath)
+	}
+	if o.UsesGroupCommit {
+		uri += "&group_commit=1"
+	}
+	return uri
 }
 
 // listDatabaseFields returns the fields of the host's command "add".

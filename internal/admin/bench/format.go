@@ -74,6 +74,9 @@ func (o *Options) describeLoad() string {
 	if o.hasPools() {
 		parts = append(parts, fmt.Sprintf("%d connections per database", o.ConnectionCount))
 	}
+	if o.UsesGroupCommit {
+		parts = append(parts, "group commit")
+	}
 	if o.DatabaseSkew > 0 || o.ProcessSkew > 0 {
 		parts = append(parts, fmt.Sprintf("database skew %g, process skew %g", o.DatabaseSkew, o.ProcessSkew))
 	}

@@ -43,7 +43,8 @@ type Options struct {
 	DatabaseCount int      `json:"databases"`
 	ProcessCount  int      `json:"processes"`
 	// ConnectionCount is the size of each database's connection pool, or 0 for one connection.
-	ConnectionCount int `json:"connections,omitempty"`
+	ConnectionCount int  `json:"connections,omitempty"`
+	UsesGroupCommit bool `json:"group_commit,omitempty"`
 	// RowCount is the number of rows that each database starts with.
 	RowCount    int    `json:"rows"`
 	JournalMode string `json:"journal_mode"`

@@ -78,7 +78,7 @@ func (d *Database) countWALConnections() uint32 {
 
 // hasRunningTransaction ignores the level in WAL mode, where a connection keeps its shared lock between transactions.
 func (f *file) hasRunningTransaction() bool {
-	return f.hasSnapshot() || f.database.countWALConnections() == 0 && f.claims.Level.Load() != engineabi.SQLiteLockNone
+	return f.hasSnapshot() || f.database.countWALConnections() == 0 && f.claims.Level.Load() != engineabi.SQLiteLockNone || f.isAwaitingGroup.Load()
 }
 
 func (d *Database) hasRunningTransaction() bool {

@@ -62,10 +62,16 @@ type Database struct {
 	lockQueue   lockQueue
 	// versions has the blocks that commits have replaced, for the older snapshots of connections in WAL mode.
 	versions *pagestore.Versions
+	// groups has at most two elements, oldest first, and pending their blocks. See group_pipeline.go. The mutex of connections guards groups.
+	groups  []*commitGroup
+	pending pagestore.Pending
 }
 
 func newDatabase(key databaseKey) *Database {
-	return &Database{key: key, databaseMemory: createDatabaseMemory(), opened: make(chan struct{}), versions: pagestore.NewVersions(findSpillDirectory)}
+	return &Database{
+		key: key, databaseMemory: createDatabaseMemory(), opened: make(chan struct{}),
+		versions: pagestore.NewVersions(findSpillDirectory), pending: pagestore.NewPending(findSpillDirectory),
+	}
 }
 
 func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, error)) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/client/btree"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
@@ -56,6 +57,8 @@ type file struct {
 	// fetchedOffset is that of the page of the last Session.StartRead, until the prefetcher has seen it. Else it is 0.
 	fetchedOffset int64
 	waiter        lockWaiter
+	// isAwaitingGroup is set while the connection's commit is pending, and so may have no lock.
+	isAwaitingGroup atomic.Bool
 	// claims is that of state, or for a worker's file that of sharedState.
 	claims *engineabi.Claims
 	// sharedState is nil, or the worker's memory of which state is a copy. See validation.go for this and the next two.
@@ -67,8 +70,8 @@ type file struct {
 	isCacheStale bool
 	// hasOutage lasts from a call that has waited for the cluster in vain to the end of its transaction. See endOutage.
 	hasOutage bool
-	// hasUnknownCommit lasts from the connection's commit with an unknown outcome to its next transaction.
-	hasUnknownCommit bool
+	// hasFailedCommit lasts from the connection's commit whose failure has started a generation to its next transaction.
+	hasFailedCommit bool
 
 	lastError error
 	// failure fails this connection alone, until it is closed.
@@ -141,9 +144,9 @@ func (f *file) read(data []byte, offset int64) (err error) {
 	case f.hasSnapshot():
 		err = f.readSnapshot(data, offset)
 	default:
-		err = readPadded(f.database.volume, data, offset)
+		err = f.database.readLatest(data, offset)
 	}
-	if err == nil {
+	if f.awaitVisibility(int64(len(data)), offset); err == nil {
 		if f.recordPageRead(data, offset); offset == 0 {
 			f.replaceCookie(data)
 		}
@@ -169,7 +172,7 @@ func (f *file) finishRead(err error) error {
 
 // getSize cannot fail, because a rollback needs it before it reaches the write that ends a failed queue.
 func (f *file) getSize() int64 {
-	size := f.database.volume.GetSize()
+	size := f.database.getLatestSize()
 	if f.transaction != nil {
 		size = f.transaction.GetSize()
 	}
@@ -226,6 +229,9 @@ func (f *file) beginTransaction() error {
 	}
 	if f.claims.Level.Load() != engineabi.SQLiteLockExclusive {
 		return errUnlocked
+	}
+	if err := f.awaitPendingCommits(false); err != nil {
+		return err
 	}
 	f.transaction = f.database.volume.Begin()
 	return nil

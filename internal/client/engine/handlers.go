@@ -65,6 +65,7 @@ var handlers = [engineabi.OperationCount]handler{
 	engineabi.OpConfirmCommit:    handleFile(engineabi.SQLiteIOErrFsync, confirmRollbackCommit),
 	engineabi.OpConfirmWALCommit: handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error { return f.wal.confirmCommit(c.getFlag()) }),
 	engineabi.OpCheckSynced:      handleFile(engineabi.SQLiteIOErrFsync, func(f *file, _ Call) error { return f.checkSynced() }),
+	engineabi.OpAwaitCommits:     handleFile(engineabi.SQLiteIOErrFsync, func(f *file, _ Call) error { return f.endProvisionalReads() }),
 	engineabi.OpRevokeCommit: handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error {
 		f.wal.revokeCommit(c.getFlag())
 		return nil
@@ -158,6 +159,12 @@ var handlers = [engineabi.OperationCount]handler{
 func confirmRollbackCommit(f *file, _ Call) error {
 	if err := f.checkSynced(); err != nil {
 		return err
+	}
+	if f.transaction == nil && f.state.QueueSize == 0 && f.state.UsesGroupCommit {
+		return f.awaitPendingCommits(f.mayGroup())
+	}
+	if isGrouped, err := f.tryGroupQueue(); isGrouped {
+		return f.discardOnError(err)
 	}
 	return f.commit()
 }

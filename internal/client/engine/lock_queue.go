@@ -36,6 +36,8 @@ type lockQueue struct {
 // lockWaiter is a connection's wait for a lock, which spans the calls of the busy handler for one statement.
 type lockWaiter struct {
 	holder uint32
+	// mayGroup is Claims.MayGroup. Without it, a writer also waits for the pending commits.
+	mayGroup bool
 	// level is SQLiteLockShared, SQLiteLockReserved for the write lock of either journal mode, or SQLiteLockExclusive.
 	level                            int32
 	arrivalTime, grantTime, wakeTime time.Time
@@ -50,7 +52,7 @@ type lockWaiter struct {
 func (f *file) waitForLock(ctx context.Context, level int32, delay time.Duration) {
 	f.claims.RefusedLevel.Store(engineabi.SQLiteLockNone)
 	d, w := f.database, &f.waiter
-	granted, deadline := d.addWaiter(w, level, delay)
+	granted, deadline := d.addWaiter(w, level, f.mayGroup(), delay)
 	select {
 	case <-granted:
 	case <-ctx.Done():
@@ -62,7 +64,7 @@ func (f *file) waitForLock(ctx context.Context, level int32, delay time.Duration
 }
 
 // addWaiter returns a nil channel if another call is waiting for w.
-func (d *Database) addWaiter(w *lockWaiter, level int32, delay time.Duration) (granted <-chan struct{}, deadline time.Time) {
+func (d *Database) addWaiter(w *lockWaiter, level int32, mayGroup bool, delay time.Duration) (granted <-chan struct{}, deadline time.Time) {
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
 	queue, now := &d.lockQueue, time.Now()
@@ -80,7 +82,7 @@ func (d *Database) addWaiter(w *lockWaiter, level int32, delay time.Duration) (g
 	if level != engineabi.SQLiteLockShared || w.level != engineabi.SQLiteLockReserved {
 		w.level = level
 	}
-	w.granted = make(chan struct{})
+	w.granted, w.mayGroup = make(chan struct{}), mayGroup
 	index := sort.Search(len(queue.waiters), func(index int) bool { return queue.waiters[index].arrivalTime.After(w.arrivalTime) })
 	queue.waiters = slices.Insert(queue.waiters, index, w)
 	d.grantLocksLocked(w)
@@ -102,6 +104,10 @@ func (d *Database) removeWaiter(w *lockWaiter, deadline time.Time) {
 func (f *file) passLock() {
 	f.database.connections.mutex.Lock()
 	defer f.database.connections.mutex.Unlock()
+	f.passLockLocked()
+}
+
+func (f *file) passLockLocked() {
 	if f.waiter.level != engineabi.SQLiteLockShared && !f.waiter.grantTime.Before(f.waiter.arrivalTime) {
 		f.waiter.wakeTime = time.Time{} // Its next wait is a new arrival.
 	}
@@ -168,7 +174,7 @@ func (d *Database) isLockAvailable(w *lockWaiter) bool {
 	case engineabi.SQLiteLockShared:
 		return locks.Writer.Load()%engineabi.HolderUnit < engineabi.SQLiteLockPending
 	case engineabi.SQLiteLockReserved:
-		return locks.Writer.Load() == 0 && locks.WALWriter.Load() == 0
+		return locks.Writer.Load() == 0 && locks.WALWriter.Load() == 0 && (w.mayGroup || !d.hasPendingCommits())
 	default:
 		return !locks.Readers.HasOtherHolder(w.holder, d.state.HolderCount.Load()) && !d.state.Queue.GrantedReaders.HasOtherHolder(w.holder, d.state.HolderCount.Load())
 	}

@@ -23,19 +23,25 @@ func (f *file) abortTransaction() {
 		f.closeWAL()
 	}
 	d := f.database
-	d.remoteWriter.CompareAndSwap(f, nil)
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
 	if d.connections.checkpointer == f {
 		d.connections.checkpointer = nil
 	}
+	f.clearLockWordsLocked()
+	d.locks.Readers.RemoveHolder(f.state.Holder)
+	d.grantLocksLocked(&f.waiter)
+}
+
+// clearLockWordsLocked releases the write lock of either journal mode, if f has it.
+func (f *file) clearLockWordsLocked() {
+	d := f.database
+	d.remoteWriter.CompareAndSwap(f, nil)
 	for _, word := range []*atomic.Uint32{&d.locks.Writer, &d.locks.WALWriter} {
 		if lock := word.Load(); lock/engineabi.HolderUnit == f.state.Holder {
 			word.CompareAndSwap(lock, 0)
 		}
 	}
-	d.locks.Readers.RemoveHolder(f.state.Holder)
-	d.grantLocksLocked(&f.waiter)
 }
 
 // excludeReaders precedes a worker's commit in a rollback mode. The caller clears IsCommitting after that commit.

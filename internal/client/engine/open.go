@@ -73,6 +73,7 @@ func (s *Session) openNewFile(c Call) (*file, error) {
 // createFile takes over the reference to database. sharedState is nil except for a worker.
 func createFile(database *Database, request OpenRequest, sharedState *engineabi.FileState) (f *file, err error) {
 	f = &file{database: database, sharedState: sharedState}
+	f.state.UsesGroupCommit = request.Parameters.Get(groupCommitParameter) == "1" && !database.isReader
 	if sharedState != nil {
 		sharedState.Claims = engineabi.Claims{}
 		f.claims, f.token = &sharedState.Claims, rand.Uint64()

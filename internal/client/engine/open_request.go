@@ -22,6 +22,7 @@ import (
 
 const (
 	configParameter       = "config"
+	groupCommitParameter  = "group_commit"
 	lockTimeoutParameter  = "lock_timeout"
 	ownerAddressParameter = "owner_address"
 	reacquireParameter    = "reacquire"
@@ -31,7 +32,7 @@ const (
 )
 
 var (
-	picketParameters = []string{configParameter, lockTimeoutParameter, ownerAddressParameter, reacquireParameter, shareParameter, snapshotParameter, takeoverParameter}
+	picketParameters = []string{configParameter, groupCommitParameter, lockTimeoutParameter, ownerAddressParameter, reacquireParameter, shareParameter, snapshotParameter, takeoverParameter}
 	// foreignParameters reach the VFS although they are meant for another layer.
 	// So do those of the Go drivers, which start with an underscore.
 	foreignParameters = []string{
@@ -123,14 +124,14 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error {
 	takeover, address := request.Parameters.Get(takeoverParameter), request.Parameters.Get(ownerAddressParameter)
 	options.RequestsHandover, options.OwnerAddress = takeover == "1", address
-	reacquire, share := request.Parameters.Get(reacquireParameter), request.Parameters.Get(shareParameter)
-	switch {
-	case request.Parameters.Has(reacquireParameter) && reacquire != "0" && reacquire != "1":
-		return fmt.Errorf("reacquire is %q, expected 0 or 1", reacquire)
+	for _, key := range []string{groupCommitParameter, reacquireParameter, takeoverParameter} {
+		if value := request.Parameters.Get(key); request.Parameters.Has(key) && value != "0" && value != "1" {
+			return fmt.Errorf("%s is %q, expected 0 or 1", key, value)
+		}
+	}
+	switch share := request.Parameters.Get(shareParameter); {
 	case request.Parameters.Has(shareParameter) && share != config.ShareHost && share != config.ShareProcess:
 		return fmt.Errorf("share is %q, expected host or process", share)
-	case request.Parameters.Has(takeoverParameter) && takeover != "0" && takeover != "1":
-		return fmt.Errorf("takeover is %q, expected 0 or 1", takeover)
 	case options.RequestsHandover && request.Parameters.Get("mode") == "ro":
 		return errors.New("takeover=1 needs a connection that can write, but mode is ro")
 	case len(address) > wire.MaxOwnerTextSize || !utf8.ValidString(address) || strings.ContainsFunc(address, unicode.IsControl):

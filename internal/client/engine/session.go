@@ -95,8 +95,7 @@ type SharedMemory struct {
 // GetSharedMemory takes the result of an OpOpen.
 func (s *Session) GetSharedMemory(handle uint32) SharedMemory {
 	f := s.files.getValue(handle)
-	cache, _ := f.database.key.manager.GetCache()
-	return SharedMemory{&f.state, f.database.state, f.database.locks, cache.GetSharedIndex()}
+	return SharedMemory{&f.state, f.database.state, f.database.locks, f.database.getCache().GetSharedIndex()}
 }
 
 // ServeCall runs c, which can block, and translates its error or panic. Calls of different files may overlap.

@@ -16,7 +16,7 @@ import (
 // connection's page cache. The first transaction of the new generation settles the outcome. If the commit is stored, the other
 // connections learn of it from the change counter in the database header, or from a new head. See journal/unknown-outcome.md.
 
-var errInterrupted = errors.New("a commit with an unknown outcome has ended the transaction: roll it back, and start another")
+var errInterrupted = errors.New("a failed group commit or a commit with an unknown outcome has ended the transaction: roll it back, and start another")
 
 // unknownCommit is a commit that has failed with quorum.ErrUnknownOutcome.
 type unknownCommit struct {
@@ -80,7 +80,7 @@ func (f *file) isInterrupted() bool { return f.state.Generation != f.database.ge
 // recordOutage follows each error that SQLite receives. A cluster that is only full still serves reads.
 func (f *file) recordOutage(err error) {
 	f.hasOutage = f.hasOutage || errors.Is(err, quorum.ErrUnavailable) && !wire.IsDiskFullError(err)
-	f.hasUnknownCommit = f.hasUnknownCommit || errors.Is(err, quorum.ErrUnknownOutcome)
+	f.hasFailedCommit = f.hasFailedCommit || errors.Is(err, quorum.ErrUnknownOutcome)
 }
 
 // endOutage follows the end of a transaction. If a failed read has rolled it back, the statement that keeps the read lock must fail too:
@@ -99,11 +99,16 @@ func (f *file) startTransaction() error {
 	if f.database.isReader {
 		return f.beginRead()
 	}
+	f.database.connections.mutex.Lock() // A failed group starts a generation and discards its commits under this mutex.
 	generation := f.database.getGeneration()
+	f.database.connections.mutex.Unlock()
 	if err := f.database.CheckLease(); err != nil {
 		return err
 	}
-	f.state.Generation, f.hasUnknownCommit = generation, false
+	if generation != f.state.Generation && f.state.UsesGroupCommit && f.wal == nil {
+		f.isCacheStale = true // A later commit can repeat the change counter of a discarded one.
+	}
+	f.state.Generation, f.hasFailedCommit = generation, false
 	return nil
 }
 
@@ -114,7 +119,7 @@ func (f *file) continueTransaction() error {
 		return err
 	case !f.isInterrupted():
 		return f.database.SettleCommit(context.Background())
-	case f.hasUnknownCommit:
+	case f.hasFailedCommit:
 		return errRecentOutage
 	default:
 		return errInterrupted

@@ -9,24 +9,26 @@ import (
 
 // A transaction in WAL mode reads the snapshot that its connection claims. These invariants make that correct:
 //
-//  1. The volume has the content of the head, except during a commit and from an unknown outcome to its settlement.
+//  1. The volume has the content of the head, except during a commit, from an unknown outcome to its settlement, and for pending commits.
 //  2. Before a commit changes a block of the volume, it raises the number of the block's class and saves the block's version.
 //     The only connection in WAL mode saves none, and no other one can open the WAL until its commit has ended.
-//  3. A commit becomes the head only when it is durable.
-//  4. A version is dropped only if neither a claimed snapshot nor the head needs it.
+//  3. A commit becomes the head only when it is durable, or else is pending; see group_pipeline.go.
+//  4. A version is dropped only if no snapshot needs it that is claimed, or can still be claimed.
 
 func (f *file) hasSnapshot() bool { return f.claims.CommitNumber.Load() != 0 }
 
 // getHeadLocked requires the mutex of d.connections, as do the other such methods in this file.
 func (d *Database) getHeadLocked() engineabi.Snapshot {
-	return d.state.Heads[d.state.CommitNumber.Load()%2]
+	return d.state.Heads[d.state.CommitNumber.Load()%engineabi.HeadCount]
 }
 
 // publishHeadLocked returns head with its commit number.
 func (d *Database) publishHeadLocked(head engineabi.Snapshot) engineabi.Snapshot {
 	head.CommitNumber = d.state.CommitNumber.Load() + 1
-	d.state.Heads[head.CommitNumber%2] = head
-	d.state.CommitNumber.Store(head.CommitNumber)
+	d.state.Heads[head.CommitNumber%engineabi.HeadCount] = head
+	if d.state.CommitNumber.Store(head.CommitNumber); len(d.groups) == 0 {
+		d.state.DurableNumber.Store(head.CommitNumber)
+	}
 	return head
 }
 
@@ -46,7 +48,10 @@ func (d *Database) publishEmptyWALLocked() engineabi.Snapshot {
 }
 
 func (d *Database) dropUnusedVersionsLocked() {
-	numbers := append(make([]uint64, 0, 16), d.state.CommitNumber.Load())
+	numbers := append(make([]uint64, 0, 16), d.state.DurableNumber.Load())
+	for _, group := range d.groups {
+		numbers = append(numbers, group.lastNumber)
+	}
 	for f := range d.connections.listFilesLocked {
 		if number := f.claims.CommitNumber.Load(); number != 0 {
 			numbers = append(numbers, number)
@@ -60,10 +65,10 @@ func (d *Database) dropUnusedVersionsLocked() {
 func (d *Database) prepareChange(commitNumber uint64, start, end int64, savesVersions bool, scratch []byte) error {
 	for blockIndex := start / placement.BlockSize; blockIndex*placement.BlockSize < end; blockIndex++ {
 		d.state.ClassCommitNumbers[blockIndex%engineabi.BlockClassCount].Store(commitNumber)
-		if !savesVersions || blockIndex*placement.BlockSize >= d.volume.GetSize() {
+		if !savesVersions || blockIndex*placement.BlockSize >= d.getLatestSize() {
 			continue
 		}
-		if err := readPadded(d.volume, scratch, blockIndex*placement.BlockSize); err != nil && !isShortRead(err) {
+		if err := d.readLatest(scratch, blockIndex*placement.BlockSize); err != nil && !isShortRead(err) {
 			return err
 		}
 		if err := d.versions.SaveBlock(commitNumber, uint32(blockIndex), scratch); err != nil {
@@ -77,7 +82,7 @@ func (d *Database) prepareChange(commitNumber uint64, start, end int64, savesVer
 func (f *file) readSnapshot(data []byte, offset int64) error {
 	snapshot := &f.state.Snapshot
 	size := min(int64(len(data)), max(snapshot.Size-offset, 0))
-	volumeError := readPadded(f.database.volume, data[:size], offset)
+	volumeError := f.database.readLatest(data[:size], offset)
 	switch isReplaced, err := f.database.versions.RevertBytes(snapshot.CommitNumber, data[:size], offset); {
 	case err != nil:
 		return err

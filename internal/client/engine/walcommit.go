@@ -19,6 +19,9 @@ var (
 // checkWriter asserts that the connection has the write lock, and that its snapshot is the head.
 func (h *walHandle) checkWriter() error {
 	writer, headNumber := h.database.locks.WALWriter.Load(), h.database.state.CommitNumber.Load()
+	if h.file.isInterrupted() { // A failed group publishes a head beside the writer.
+		return errInterrupted
+	}
 	if writer != engineabi.EncodeReservedLock(h.state.Holder) || h.state.Snapshot.CommitNumber != headNumber {
 		return fmt.Errorf("%w: connection %d writes after commit %d, but the lock word is %d and the last commit %d",
 			errCallOrder, h.state.Holder, h.state.Snapshot.CommitNumber, writer, headNumber)
@@ -32,14 +35,26 @@ func (h *walHandle) advanceSnapshotLocked(head engineabi.Snapshot) {
 	h.claims.CommitNumber.Store(head.CommitNumber)
 }
 
+// getNextSnapshot returns the result of committing the frames, with a database of size bytes.
+func (h *walHandle) getNextSnapshot(size int64) engineabi.Snapshot {
+	previous := h.state.Snapshot
+	return engineabi.Snapshot{CommitNumber: previous.CommitNumber + 1, Size: size, FrameCount: previous.FrameCount + uint32(len(h.framePages)), PageSize: uint32(h.pageSize)}
+}
+
 // commit makes the frames durable, with a database of size bytes, and then visible to the other connections.
 func (h *walHandle) commit(size int64) error {
 	d := h.database
-	d.commitMutex.Lock()
-	defer d.commitMutex.Unlock()
 	if err := cmp.Or(d.GetFailure(), h.checkWriter()); err != nil {
 		return err
 	}
+	if isGrouped, err := h.tryGroupFrames(size); isGrouped {
+		return err
+	}
+	if err := h.file.awaitPendingCommits(false); err != nil {
+		return err
+	}
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
 	// A sole connection saves no versions. Otherwise its VACUUM would download and spill the whole database.
 	d.connections.unversionedCommitMutex.Lock()
 	savesVersions := d.countWALConnections() > 1
@@ -57,7 +72,7 @@ func (h *walHandle) commit(size int64) error {
 		d.versions.DropFailedCommit(commitNumber)
 		return err
 	}
-	head := engineabi.Snapshot{Size: size, FrameCount: h.state.Snapshot.FrameCount + uint32(len(h.framePages)), PageSize: uint32(h.pageSize)}
+	head := h.getNextSnapshot(size)
 	h.discardFrames()
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()

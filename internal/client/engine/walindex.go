@@ -54,7 +54,7 @@ func (f *file) lockIndex(slot int32) (lowestMark int32, err error) {
 	case engineabi.MainFileSlot:
 		isBusy = hasMainFileReader
 	case engineabi.RestartSlots:
-		isBusy = lowestMark != engineabi.NoReadMark
+		isBusy = lowestMark != engineabi.NoReadMark || f.database.hasPendingCommits() || f.isInterrupted()
 	default:
 		isBusy = int64(lowestMark) < int64(f.state.Snapshot.FrameCount)
 	}

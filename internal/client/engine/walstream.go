@@ -4,9 +4,10 @@ package engine
 // keeps only their deltas. Nothing reads the frames of a usual commit, so that saves a copy of
 // each page; see journal/client-commit-path.md. Any other use of the frames ends the stream.
 
-// streamFrame reports whether the stream has taken an appended frame. The first frame of a transaction starts a stream.
+// streamFrame reports whether the stream has taken an appended frame. The first frame of a transaction starts a stream,
+// unless a group of commits may need the volume.
 func (h *walHandle) streamFrame(page []byte, frameIndex int, pageIndex uint32) (isStreamed bool) {
-	if frameIndex == 0 {
+	if frameIndex == 0 && !h.file.mayGroup() && !h.database.hasPendingCommits() {
 		h.discardStream()
 		h.framePages, h.stream = h.framePages[:0], h.database.volume.Begin()
 	}

@@ -70,9 +70,12 @@ const (
 	OpGetSize
 	// OpCommit takes a CommitMode, and as Offset the size to which SQLite will truncate the file, or UnknownSizeLimit.
 	OpCommit
+	// OpConfirmCommit sets Claims.Level to SQLiteLockNone if it has released the connection's locks.
 	OpConfirmCommit
 	// OpConfirmWALCommit has the Argument that the glue holds half of a frame.
 	OpConfirmWALCommit
+	// OpAwaitCommits ends a write transaction that may have read pending commits.
+	OpAwaitCommits
 	OpCheckSynced
 	// OpRevokeCommit has the Argument that the connection's WAL index has the commit.
 	OpRevokeCommit

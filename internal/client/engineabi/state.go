@@ -10,9 +10,11 @@ const (
 	BlockSize = 4096
 	// BlockClassCount is the number of classes of blocks. The class of a block is its index modulo this.
 	BlockClassCount = 512
+	// HeadCount exceeds the number of pending commits by at least 2.
+	HeadCount = 64
 )
 
-// The parts of DatabaseState.Status. The bits from StatusGenerationUnit on count the commits with an unknown outcome.
+// The parts of DatabaseState.Status. The bits from StatusGenerationUnit on count the commits with an unknown outcome, and the failed groups.
 const (
 	StatusFailed uint32 = 1 << iota
 	StatusUnsettled
@@ -31,10 +33,12 @@ type DatabaseState struct {
 
 	// BackfillCount is the number of frames that checkpoints have passed. See Snapshot.FrameCount.
 	BackfillCount atomic.Uint32
-	// CommitNumber is that of the head, the snapshot of a transaction that starts now. It rises by 1 after the engine
-	// has filled the other element of Heads. So a copy of Heads[n%2] is valid if CommitNumber was n before and after.
-	CommitNumber atomic.Uint64
-	Heads        [2]Snapshot
+	// CommitNumber is that of the head, and DurableNumber that of the last commit that is not pending. A transaction starts at one of them.
+	// Each rises after the engine has filled its element of Heads. So a copy of Heads[n%HeadCount] is valid if the number was n before and after.
+	CommitNumber, DurableNumber atomic.Uint64
+	// PendingNamespace is that of the block cache in which a block, if it is there, has its content after the pending commits.
+	PendingNamespace atomic.Uint64
+	Heads            [HeadCount]Snapshot
 	// ClassCommitNumbers has, for each class, the last commit that may have changed one of its blocks in the volume.
 	// It rises before that change. So a cached block belongs to a snapshot unless this is higher after the copy.
 	ClassCommitNumbers [BlockClassCount]atomic.Uint64
@@ -94,6 +98,8 @@ type Claims struct {
 	RefusedLevel atomic.Int32
 	// HeldLevel, modulo HolderUnit, is at least the connection's level in the LockTable. The rest of it rises before each attempt to take a lock.
 	HeldLevel atomic.Uint32
+	// MayGroup is not 0 if the transaction starts after the pending commits, and its own commit may be pending.
+	MayGroup atomic.Uint64
 	// Token is a random number for a worker's connection. Any other value shows that the worker has overwritten this memory.
 	Token atomic.Uint64
 }
@@ -111,6 +117,8 @@ type FileState struct {
 	QueueSize int32
 	// IsReader marks a read-only connection. The engine sees the start and the end of each of its transactions.
 	IsReader bool
+	// UsesGroupCommit marks a connection with group_commit=1.
+	UsesGroupCommit bool
 	// NeedsEngine makes the glue pass the next callback on, for example after an error.
 	NeedsEngine bool
 	// HasFailedRead counts from when SQLite has taken its read lock.

@@ -43,6 +43,10 @@ func NewVersions(findSpillDirectory func() string) *Versions {
 func (v *Versions) SaveBlock(commitNumber uint64, blockIndex uint32, content []byte) error {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	return v.saveBlockLocked(commitNumber, blockIndex, content)
+}
+
+func (v *Versions) saveBlockLocked(commitNumber uint64, blockIndex uint32, content []byte) error {
 	if !v.hasCommitLocked(commitNumber) {
 		if v.unusedMap == nil {
 			v.unusedMap = map[uint32]uint32{}
@@ -75,6 +79,10 @@ func (v *Versions) hasCommitLocked(commitNumber uint64) bool {
 func (v *Versions) DropFailedCommit(commitNumber uint64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	v.dropCommitLocked(commitNumber)
+}
+
+func (v *Versions) dropCommitLocked(commitNumber uint64) {
 	if v.hasCommitLocked(commitNumber) {
 		last := len(v.layers) - 1
 		v.dropLayerLocked(v.layers[last], nil)

@@ -123,37 +123,62 @@ static void record_page_read(picket_read_history *history, const char *page, int
     history->page_size = size;
 }
 
+// In a rollback mode, the connection's shared lock keeps the head from advancing.
+int64_t picket_get_committed_size(const picket_file *file) {
+    const picket_database_state *shared = file->shared;
+    return file->state->claims.commit_number != 0 ? file->state->snapshot.size
+           : picket_has_pending_commits(file)
+               ? shared->heads[LOAD(shared->commit_number) % HEAD_COUNT].size
+               : LOAD(shared->volume.size);
+}
+
+// See awaitVisibility in the engine.
+static bool may_read_pending_page(const picket_file *file, int64_t offset) {
+    return (file->state->claims.may_group && offset <= CHANGE_COUNTER_OFFSET) ||
+           (file->wal != NULL ? file->wal->held_slots >> WRITE_SLOT & 1
+                              : file->requested_level > ABI_LOCK_SHARED);
+}
+
 typedef enum { READ_DONE, READ_MISSED, READ_DECLINED } read_status;
 
 // Reads the connection's snapshot, or without one the latest commit. It may overwrite data even if
 // it fails.
 static read_status read_cache(picket_file *file, char *data, int size, int64_t offset) {
-    const picket_volume_state *volume = &file->shared->volume;
+    const picket_database_state *shared = file->shared;
     uint64_t snapshot_number = file->state->claims.commit_number;
+    uint64_t durable_number = LOAD(shared->durable_number);
+    bool includes_pending =
+        (snapshot_number != 0 ? snapshot_number : LOAD(shared->commit_number)) > durable_number;
     if (picket_may_be_written(file, size, offset) || !picket_has_lease(file) || offset < 0 ||
-        offset + size > (snapshot_number != 0 ? file->state->snapshot.size : LOAD(volume->size))) {
+        offset + size > picket_get_committed_size(file)) {
         return READ_DECLINED;
     }
     for (int start = 0, part_size; start < size; start += part_size) {
         part_size = MIN(size - start, BLOCK_SIZE - (offset + start) % BLOCK_SIZE);
+        uint64_t block = (offset + start) / BLOCK_SIZE;
+        const uint64_t *class_number = &shared->class_commit_numbers[block % BLOCK_CLASS_COUNT];
+        bool is_pending = includes_pending && LOAD(*class_number) > durable_number;
+        if (is_pending && !may_read_pending_page(file, offset)) {
+            return READ_DECLINED;
+        }
+        uint64_t key_namespace =
+            is_pending ? LOAD(shared->pending_namespace) : LOAD(shared->volume.cache_namespace);
         // After the copy, this instruction would wait for all of its stores.
         __atomic_fetch_add(&file->locks->cache_hit_count, 1, __ATOMIC_RELAXED);
-        picket_block_status status = picket_read_block(file->cache, LOAD(volume->cache_namespace),
-                                                       data + start, part_size, offset + start);
+        picket_block_status status =
+            picket_read_block(file->cache, key_namespace, data + start, part_size, offset + start);
         if (status == BLOCK_MISSING || status == BLOCK_FETCHED) {
             __atomic_fetch_sub(&file->locks->cache_hit_count, 1, __ATOMIC_RELAXED);
         }
         if (status == BLOCK_MISSING) {
             picket_finish_scan_report(file); // The engine must see the reads in order.
-            return READ_MISSED;
+            return is_pending ? READ_DECLINED : READ_MISSED;
         }
-        uint64_t block = (offset + start) / BLOCK_SIZE;
         if (status == BLOCK_PREFETCHED) {
             record_prefetched_read(file, block);
         }
         // This follows the copy, because a commit raises the number before it changes the cache.
-        if (snapshot_number != 0 &&
-            LOAD(file->shared->class_commit_numbers[block % BLOCK_CLASS_COUNT]) > snapshot_number) {
+        if (snapshot_number != 0 && LOAD(*class_number) > snapshot_number) {
             return READ_DECLINED;
         }
     }

@@ -60,10 +60,27 @@ static int choose_mode(picket_file *file, const other_writers *others, bool has_
 // Returns a commit mode. may_allocate says that SQLite can run out of memory after the commit
 // frame.
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate) {
+    picket_update_grouping(file, true);
     other_writers others = inspect_other_writers(file);
     // A WAL is not told whether there is a super-journal.
     return choose_mode(file, &others, others.journal_count > 1 && picket_has_foreign_main(file),
                        may_allocate);
+}
+
+// Precedes a transaction, and again its commit. In a rollback mode a pending commit gives up the
+// shared lock, which a second statement would still need.
+void picket_update_grouping(picket_file *file, bool is_commit) {
+    if (file->state->uses_group_commit && file->connection != NULL) {
+        STORE(file->state->claims.may_group,
+              !file->is_exclusive && picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL &&
+                  !(is_commit && file->wal == NULL && picket_has_second_statement(file)));
+    }
+}
+
+// A failed group changes the status before it ends the pending commits.
+static bool may_have_read_pending_commits(const picket_file *file) {
+    return file->state->uses_group_commit &&
+           (picket_has_pending_commits(file) || !picket_is_current(file));
 }
 
 void picket_defer_commit(picket_file *file) {
@@ -118,8 +135,8 @@ int picket_store_commit(picket_file *file) {
     file->is_deferred = false;
     if (file->wal != NULL) {
         int code = CALL_FILE(file, OP_CONFIRM_WAL_COMMIT);
-        if (code !=
-            ABI_OK) { // SQLite's rollback undoes the frames that follow those of the header.
+        if (!(file->wal->has_commit = code == ABI_OK)) {
+            // SQLite's rollback undoes the frames that follow those of the header.
             picket_write_index_header(&file->wal->index, &file->state->snapshot);
         }
         return code;
@@ -132,8 +149,12 @@ int picket_store_commit(picket_file *file) {
 // Handles the last call before SQLite reports a commit.
 int picket_confirm_commit(picket_file *file) {
     picket_reclaim_exclusive_mode(file);
-    bool has_commit = file->is_deferred || file->has_writes;
+    bool has_commit = file->is_deferred || file->has_writes ||
+                      (!file->is_stored && may_have_read_pending_commits(file));
     file->has_writes = file->is_deferred = file->is_stored = false;
+    if (file->wal != NULL && file->wal->await_code != ABI_OK) {
+        return file->wal->await_code;
+    }
     if (file->wal != NULL) {
         bool has_partial_frame = file->wal->needs_second_half;
         // The agent has advanced the snapshot before the session ended.
@@ -143,7 +164,11 @@ int picket_confirm_commit(picket_file *file) {
                    ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = has_partial_frame)
                    : ABI_OK;
     }
+    picket_update_grouping(file, true);
     int code = has_commit ? CALL_FILE(file, OP_CONFIRM_COMMIT) : ABI_OK;
+    if (file->state->uses_group_commit && LOAD(file->state->claims.level) == ABI_LOCK_NONE) {
+        picket_set_held_level(file, file->requested_level = ABI_LOCK_NONE);
+    }
     picket_trim_queue(file);
     return code;
 }
@@ -161,12 +186,18 @@ void picket_end_writing(picket_file *file) {
         // A statement that outlasts the rollback would read the revoked pages from the page cache.
         file->vfs->sqlite.db_release_memory(*file->connection);
     }
-    if (file->state->has_failed_read && file->connection != NULL) {
-        // The same holds for a statement that repeats the read. See endOutage.
+    bool has_wal_commit = file->wal != NULL && (file->wal->has_commit || is_committing);
+    int await_code = !has_wal_commit && may_have_read_pending_commits(file)
+                         ? CALL_FILE(file, OP_AWAIT_COMMITS)
+                         : ABI_OK;
+    if ((file->state->has_failed_read || await_code != ABI_OK) && file->connection != NULL) {
+        // The same holds for discarded pages, and for a statement that repeats a read. See
+        // endOutage.
         file->vfs->sqlite.db_release_memory(*file->connection);
     }
     if (file->wal != NULL) {
-        file->wal->has_rewrite = false;
+        file->wal->await_code = await_code;
+        file->wal->has_rewrite = file->wal->has_commit = false;
         file->wal->uncommitted_end = 0;
     }
     file->is_deferred = file->is_stored = false;

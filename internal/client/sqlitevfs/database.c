@@ -104,8 +104,7 @@ static int get_database_size(abi_file *base, abi_int64 *size) {
          (file->is_reader && !picket_has_lease(file)))) {
         return CALL_FILE(file, OP_GET_SIZE, .result = size);
     }
-    *size = file->state->claims.commit_number != 0 ? file->state->snapshot.size
-                                                   : LOAD(file->shared->volume.size);
+    *size = picket_get_committed_size(file);
     return ABI_OK;
 }
 

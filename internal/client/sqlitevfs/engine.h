@@ -41,33 +41,34 @@ enum {
     OP_COMMIT = 16,
     OP_CONFIRM_COMMIT = 17,
     OP_CONFIRM_WAL_COMMIT = 18,
-    OP_CHECK_SYNCED = 19,
-    OP_REVOKE_COMMIT = 20,
-    OP_REFUSE_COMMIT = 21,
-    OP_REFUSE_ROLLBACK = 22,
-    OP_DISCARD_WRITES = 23,
-    OP_FAIL_CONNECTION = 24,
-    OP_CHECK_FAILURE = 25,
-    OP_START_TRANSACTION = 26,
-    OP_CHECK_HANDOVER = 27,
-    OP_INVALIDATE_CACHE = 28,
-    OP_END_TRANSACTION = 29,
-    OP_REPORT_READS = 30,
-    OP_REPORT_SCAN = 31,
-    OP_WAIT_FOR_LOCK = 32,
-    OP_PASS_LOCK = 33,
-    OP_RUN_PRAGMA = 34,
-    OP_REPORT_JOURNAL_OFF = 35,
-    OP_OPEN_WAL = 36,
-    OP_CLOSE_WAL = 37,
-    OP_READ_WAL = 38,
-    OP_COUNT_FRAMES = 39,
-    OP_WRITE_WAL = 40,
-    OP_REFUSE_WAL_WRITE = 41,
-    OP_REFUSE_SAVED_SNAPSHOT = 42,
-    OP_LOCK_INDEX = 43,
-    OP_UNLOCK_INDEX = 44,
-    OPERATION_COUNT = 45,
+    OP_AWAIT_COMMITS = 19,
+    OP_CHECK_SYNCED = 20,
+    OP_REVOKE_COMMIT = 21,
+    OP_REFUSE_COMMIT = 22,
+    OP_REFUSE_ROLLBACK = 23,
+    OP_DISCARD_WRITES = 24,
+    OP_FAIL_CONNECTION = 25,
+    OP_CHECK_FAILURE = 26,
+    OP_START_TRANSACTION = 27,
+    OP_CHECK_HANDOVER = 28,
+    OP_INVALIDATE_CACHE = 29,
+    OP_END_TRANSACTION = 30,
+    OP_REPORT_READS = 31,
+    OP_REPORT_SCAN = 32,
+    OP_WAIT_FOR_LOCK = 33,
+    OP_PASS_LOCK = 34,
+    OP_RUN_PRAGMA = 35,
+    OP_REPORT_JOURNAL_OFF = 36,
+    OP_OPEN_WAL = 37,
+    OP_CLOSE_WAL = 38,
+    OP_READ_WAL = 39,
+    OP_COUNT_FRAMES = 40,
+    OP_WRITE_WAL = 41,
+    OP_REFUSE_WAL_WRITE = 42,
+    OP_REFUSE_SAVED_SNAPSHOT = 43,
+    OP_LOCK_INDEX = 44,
+    OP_UNLOCK_INDEX = 45,
+    OPERATION_COUNT = 46,
     OPEN_CREATES = 1,
     OPEN_READ_ONLY = 2,
     OPEN_AS_MAIN = 4,
@@ -89,6 +90,7 @@ enum {
     HOLDERS_PER_WORD = 64,
     BLOCK_SIZE = 4096,
     BLOCK_CLASS_COUNT = 512,
+    HEAD_COUNT = 64,
     STATUS_FAILED = 1,
     STATUS_UNSETTLED = 2,
     STATUS_HANDOVER = 4,
@@ -114,7 +116,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 676973642,
+    AGENT_VERSION = 1302087830,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -215,13 +217,15 @@ typedef struct {
     picket_volume_state volume;
     uint32_t backfill_count;
     uint64_t commit_number;
-    picket_snapshot heads[2];
+    uint64_t durable_number;
+    uint64_t pending_namespace;
+    picket_snapshot heads[64];
     uint64_t class_commit_numbers[512];
     uint32_t is_committing;
     picket_ownership ownership;
     picket_lock_queue queue;
 } picket_database_state;
-_Static_assert(sizeof(picket_database_state) == 8376, "expected the size in Go");
+_Static_assert(sizeof(picket_database_state) == 9880, "expected the size in Go");
 
 typedef struct {
     uint64_t commit_number;
@@ -229,9 +233,10 @@ typedef struct {
     int32_t level;
     int32_t refused_level;
     uint32_t held_level;
+    uint64_t may_group;
     uint64_t token;
 } picket_claims;
-_Static_assert(sizeof(picket_claims) == 32, "expected the size in Go");
+_Static_assert(sizeof(picket_claims) == 40, "expected the size in Go");
 
 typedef struct {
     uint64_t interior_count;
@@ -252,6 +257,7 @@ typedef struct {
     uint32_t generation;
     int32_t queue_size;
     bool is_reader;
+    bool uses_group_commit;
     bool needs_engine;
     bool has_failed_read;
     bool has_transaction;
@@ -259,7 +265,7 @@ typedef struct {
     bool has_unsynced_pages;
     picket_read_history history;
 } picket_file_state;
-_Static_assert(sizeof(picket_file_state) == 1184, "expected the size in Go");
+_Static_assert(sizeof(picket_file_state) == 1192, "expected the size in Go");
 
 typedef struct {
     uint64_t version;
@@ -276,12 +282,12 @@ _Static_assert(sizeof(picket_session_reply) == 16, "expected the size in Go");
 
 typedef struct {
     uint32_t status;
-    int32_t error_codes[45];
+    int32_t error_codes[46];
     uint32_t worker_heartbeat_count;
     uint32_t agent_heartbeat_count;
     uint32_t newest_request;
 } picket_session_state;
-_Static_assert(sizeof(picket_session_state) == 196, "expected the size in Go");
+_Static_assert(sizeof(picket_session_state) == 200, "expected the size in Go");
 
 typedef struct {
     picket_message message;
@@ -301,12 +307,12 @@ typedef struct {
     uint8_t payload[65536];
     uint8_t queue[262144];
 } picket_channel_memory;
-_Static_assert(sizeof(picket_channel_memory) == 334176, "expected the size in Go");
+_Static_assert(sizeof(picket_channel_memory) == 334184, "expected the size in Go");
 
 typedef struct {
     picket_session_state state;
     picket_channel_memory channels[8192];
 } picket_session_memory;
-_Static_assert(sizeof(picket_session_memory) == 2737569992, "expected the size in Go");
+_Static_assert(sizeof(picket_session_memory) == 2737635528, "expected the size in Go");
 
 #endif

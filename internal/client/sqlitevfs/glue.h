@@ -139,6 +139,8 @@ struct picket_wal {
     bool needs_second_half;    // False if the half is a page that the engine has as a rewrite.
     abi_int64 uncommitted_end; // The offset after the last frame, or 0 if that was a commit frame.
     bool has_rewrite;          // The transaction has replaced the page of a frame.
+    bool has_commit;           // The transaction's commit frame is stored.
+    int await_code;            // Of the OP_AWAIT_COMMITS at the last release of the write lock.
     picket_frame_header header;
     void *page;
     int page_size;
@@ -214,6 +216,7 @@ int picket_reopen_file(picket_file *file);
 int picket_restore_session(picket_file *file);
 
 // nested_failure.c
+bool picket_has_second_statement(picket_file *file);
 int picket_convert_failure(picket_file *file, int operation, int code);
 int picket_call_file(picket_file *file, picket_call *call);
 void picket_reset_virtual_tables(picket_file *file);
@@ -221,11 +224,13 @@ void picket_reset_virtual_tables(picket_file *file);
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,
                                       void *data, int size, uint64_t offset);
+int64_t picket_get_committed_size(const picket_file *file);
 void picket_finish_scan_report(picket_file *file);
 int picket_read_through_cache(picket_file *file, char *data, int size, int64_t offset);
 
 // commit.c
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
+void picket_update_grouping(picket_file *file, bool is_commit);
 void picket_defer_commit(picket_file *file);
 int picket_sync_transaction(picket_file *file, bool has_super_journal);
 int picket_check_synced(abi_file *database);
@@ -390,6 +395,10 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 static inline bool picket_is_current(const picket_file *file) {
     return LOAD(file->shared->status) == file->state->generation &&
            LOAD(*file->session_status) >= SESSION_DRAINING;
+}
+
+static inline bool picket_has_pending_commits(const picket_file *file) {
+    return LOAD(file->shared->durable_number) != LOAD(file->shared->commit_number);
 }
 
 #endif

@@ -77,12 +77,11 @@ static void claim_level(picket_file *file, int level) {
     __atomic_store_n(claim, (*claim / HOLDER_UNIT + 1) * HOLDER_UNIT + level, __ATOMIC_RELEASE);
 }
 
-// The agent may have given the lock of a stopped process to another one.
-static void replace_own_lock(const picket_file *file, uint32_t *lock_word, uint32_t replacement) {
+// The engine may have passed the lock on, for a pending commit or from a stopped process.
+static bool replace_own_lock(const picket_file *file, uint32_t *lock_word, uint32_t replacement) {
     uint32_t lock = LOAD(*lock_word);
-    if (lock != 0 && lock / HOLDER_UNIT == file->state->holder) {
-        COMPARE_AND_SWAP(*lock_word, &lock, replacement);
-    }
+    return lock != 0 && lock / HOLDER_UNIT == file->state->holder &&
+           COMPARE_AND_SWAP(*lock_word, &lock, replacement);
 }
 
 int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
@@ -98,8 +97,9 @@ int picket_reserve_lock(picket_file *file, uint32_t *lock_word) {
 }
 
 void picket_release_lock(picket_file *file, uint32_t *lock_word) {
-    replace_own_lock(file, lock_word, 0);
-    pass_lock(file);
+    if (replace_own_lock(file, lock_word, 0)) {
+        pass_lock(file);
+    }
 }
 
 // Follows a transaction, which may not have needed the lock for which picket_wait_before_retry has

@@ -16,9 +16,12 @@ void picket_release_unused_levels(picket_file *file) {
 int picket_start_transaction(picket_file *file) {
     picket_wait_before_retry(file);
     int code = picket_suspend_exclusive_mode(file);
-    if (code != ABI_OK || (code = picket_restore_session(file)) != ABI_OK ||
-        (!file->is_reader && picket_has_lease(file))) {
+    if (code != ABI_OK || (code = picket_restore_session(file)) != ABI_OK) {
         return code;
+    }
+    picket_update_grouping(file, false);
+    if (!file->is_reader && picket_has_lease(file)) {
+        return ABI_OK;
     }
     code = CALL_FILE(file, OP_START_TRANSACTION,
                      .argument = file->allows_reacquisition && picket_can_reopen(file));

@@ -77,6 +77,17 @@ static bool has_statement(picket_file *file,
     return statement != NULL;
 }
 
+// Reports whether another statement is running beside the current one.
+bool picket_has_second_statement(picket_file *file) {
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    int busy_count = 0;
+    for (sqlite3_stmt *statement = NULL;
+         (statement = sqlite->next_stmt(*file->connection, statement)) != NULL;) {
+        busy_count += sqlite->stmt_busy(statement);
+    }
+    return busy_count > 1;
+}
+
 // The integrity check of SQLite 3.44 and 3.45 turns each error of a virtual table into a row.
 static bool reports_errors_as_rows(picket_file *file) {
     int version = file->vfs->sqlite.libversion_number();

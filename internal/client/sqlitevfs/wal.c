@@ -81,6 +81,7 @@ static int append_frame(picket_wal *wal, picket_frame_header header, const void 
     }
     if (code == ABI_OK) {
         wal->uncommitted_end = is_commit ? 0 : offset + size;
+        wal->has_commit = is_commit && mode == COMMIT_NOW;
     }
     if (code == ABI_OK && mode == COMMIT_DEFERRED) {
         picket_defer_commit(file);

@@ -24,16 +24,19 @@ static bool has_stale_snapshot(const picket_file *file) {
 }
 
 // Makes the head the connection's snapshot, and reports whether that has changed the index header.
-static bool claim_head(picket_file *file, uint32_t *backfill_count) {
+// Without includes_pending it takes the last durable commit instead.
+static bool claim_head(picket_file *file, bool includes_pending, uint32_t *backfill_count) {
     picket_snapshot *snapshot = &file->state->snapshot, previous = *snapshot;
+    const uint64_t *number_word =
+        includes_pending ? &file->shared->commit_number : &file->shared->durable_number;
     uint64_t number;
     do {
-        number = LOAD(file->shared->commit_number);
+        number = LOAD(*number_word);
         STORE(file->state->claims.commit_number, number);
-        *snapshot = file->shared->heads[number % 2];
+        *snapshot = file->shared->heads[number % HEAD_COUNT];
         *backfill_count = LOAD(file->shared->backfill_count);
         __atomic_thread_fence(__ATOMIC_ACQUIRE);
-    } while (LOAD(file->shared->commit_number) != number);
+    } while (LOAD(*number_word) != number);
     *backfill_count = MIN(*backfill_count, snapshot->frame_count);
     bool has_changed = number != previous.commit_number || picket_has_divergent_index(file);
     if (has_changed) {
@@ -66,7 +69,7 @@ static int begin_read(picket_file *file) {
     int code = picket_start_transaction(file);
     if (code == ABI_OK) {
         uint32_t backfill_count;
-        bool has_changed = claim_head(file, &backfill_count);
+        bool has_changed = claim_head(file, file->state->claims.may_group, &backfill_count);
         uint32_t frame_count = file->state->snapshot.frame_count;
         STORE(file->state->claims.read_mark,
               backfill_count == frame_count ? MAIN_FILE_MARK : (int32_t)frame_count);
@@ -156,7 +159,7 @@ static int lock_for_checkpoint(picket_file *file, int slot) {
     uint32_t backfill_count = LOAD(file->shared->backfill_count);
     backfill_count = MIN(backfill_count, file->state->snapshot.frame_count);
     if (!holds_read_slot(file)) {
-        claim_head(file, &backfill_count);
+        claim_head(file, true, &backfill_count); // A checkpoint reads no page.
     } else if (slot == WRITE_SLOT && has_stale_snapshot(file)) {
         picket_release_lock(file, &file->locks->wal_writer);
         return ABI_BUSY;

@@ -36,6 +36,9 @@ func (c *counters) countCacheHits() uint64 {
 // GetCache returns the block cache of all volumes. It cannot fail once a volume has been opened.
 func (m *Manager) GetCache() (*blockcache.Cache, error) { return m.getCache() }
 
+// CreateNamespace returns a namespace of the block cache that no volume uses.
+func (m *Manager) CreateNamespace() uint64 { return m.lastNamespace.Add(1) }
+
 // GetLeaseDuration requires that a volume has been opened.
 func (m *Manager) GetLeaseDuration() time.Duration {
 	return m.GetDefaultLockTimeout() - timing.OperationTimeout

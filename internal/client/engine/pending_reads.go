@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"io"
+	"math"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+)
+
+// getLatestSize returns the size in bytes after the pending commits.
+func (d *Database) getLatestSize() int64 {
+	if d.hasPendingCommits() {
+		d.connections.mutex.Lock()
+		defer d.connections.mutex.Unlock()
+		return d.getHeadLocked().Size
+	}
+	return d.volume.GetSize()
+}
+
+// readLatest is readPadded for the volume with the pending commits applied. A block leaves d.pending only after the volume has it.
+func (d *Database) readLatest(data []byte, offset int64) (result error) {
+	if !d.hasPendingCommits() {
+		return readPadded(d.volume, data, offset)
+	}
+	if size := max(d.getLatestSize()-offset, 0); size < int64(len(data)) {
+		clear(data[size:])
+		data, result = data[:size], io.EOF
+	}
+	for len(data) > 0 {
+		size := min(int64(len(data)), engineabi.BlockSize-offset%engineabi.BlockSize)
+		commitNumber, err := d.pending.ReadBytes(math.MaxUint64, data[:size], offset)
+		if commitNumber == 0 {
+			err = readPadded(d.volume, data[:size], offset)
+		}
+		if err != nil && !isShortRead(err) {
+			return err
+		}
+		data, offset = data[size:], offset+size
+	}
+	return result
+}
+
+func (f *file) hasWriteLock() bool {
+	if f.wal != nil {
+		return f.database.locks.WALWriter.Load() == engineabi.EncodeReservedLock(f.state.Holder)
+	}
+	return f.claims.Level.Load() > engineabi.SQLiteLockShared
+}
+
+// awaitVisibility follows a read, and waits for the pending commits that have written its bytes, unless f may see those.
+// If they fail, f is interrupted. sqlitevfs/cache.c has the same two exceptions.
+func (f *file) awaitVisibility(size, offset int64) {
+	d := f.database
+	if !d.hasPendingCommits() || f.hasWriteLock() || f.mayGroup() && offset <= engineabi.ChangeCounterOffset {
+		return
+	}
+	maxNumber, lastNumber := uint64(math.MaxUint64), uint64(0)
+	if f.hasSnapshot() {
+		maxNumber = f.state.Snapshot.CommitNumber
+	}
+	for blockIndex := offset / engineabi.BlockSize; blockIndex*engineabi.BlockSize < offset+size; blockIndex++ {
+		lastNumber = max(lastNumber, d.pending.FindCommit(maxNumber, uint32(blockIndex)))
+	}
+	if lastNumber != 0 {
+		_ = d.findGroup(lastNumber).waitForOutcome() // finishRead reports the interruption.
+	}
+}
