@@ -28,13 +28,14 @@ import (
 var (
 	firstSeed            = flag.Uint64("differential.seed", 1, "the first seed of TestDifferential")
 	differentialDuration = flag.Duration("differential.duration", 0, "run further seeds of TestDifferential for this long")
+	groupCommitInterval  = flag.Uint64("differential.group", seedsPerCluster, "use group_commit=1 for the seeds that are a multiple of this")
 )
 
 const (
 	// subjectVariable makes the test binary serve the database that it names.
 	subjectVariable = "PICKET_DIFFERENTIAL_DATABASE"
 
-	seedsPerCluster    = 6
+	seedsPerCluster    = 7
 	statementsPerRound = 800
 	historySize        = 60
 )
@@ -99,7 +100,7 @@ func serveSubject(name string) {
 type comparison struct {
 	t         *testing.T
 	cluster   *harness.Cluster
-	name      string
+	database  string
 	generator generator
 	reference *connectionSet
 	history   []string
@@ -127,9 +128,9 @@ func (c *comparison) startSubject() *sqlclient.Client {
 	executable, err := os.Executable()
 	require.NoError(c.t, err)
 	command := c.cluster.NewCommand(executable)
-	command.Env, command.Stderr = append(command.Env, subjectVariable+"="+c.name), os.Stderr
+	command.Env, command.Stderr = append(command.Env, subjectVariable+"="+c.database), os.Stderr
 	if len(c.hosts) > 0 {
-		command.Env = slices.Concat(command.Env, c.hosts[0].Environment, []string{subjectVariable + "=" + c.name + "?share=host"})
+		command.Env = slices.Concat(command.Env, c.hosts[0].Environment, []string{subjectVariable + "=" + c.database + "&share=host"})
 	}
 	subject, err := sqlclient.Start(command)
 	require.NoError(c.t, err)
@@ -284,8 +285,11 @@ func runComparison(t *testing.T, cluster *harness.Cluster, seed uint64, hosts ..
 	reference, err := openConnectionSet("sqlite3", referencePath)
 	require.NoError(t, err)
 	c := &comparison{
-		t: t, cluster: cluster, name: fmt.Sprint("seed-", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))},
+		t: t, cluster: cluster, database: fmt.Sprintf("seed-%d?", seed), generator: generator{rand.New(rand.NewPCG(seed, 0))},
 		reference: reference, referencePath: referencePath, hosts: hosts,
+	}
+	if seed%*groupCommitInterval == 0 {
+		c.database += "group_commit=1"
 	}
 	c.startSubjects()
 	for _, statement := range generatedSchema {

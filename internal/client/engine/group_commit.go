@@ -25,8 +25,9 @@ const (
 func (f *file) tryGroupCommit(writes []queuedWrite, head engineabi.Snapshot) (isGrouped bool, err error) {
 	d := f.database
 	previousSize := d.getLatestSize()
-	if head.Size < previousSize || head.Size > previousSize+maxGroupedSize || d.pending.CountVersions() >= maxPendingBlockCount ||
-		head.CommitNumber >= d.state.DurableNumber.Load()+engineabi.HeadCount-1 {
+	// A commit that a size limit refuses must fail alone.
+	hasValidSize := head.Size == previousSize || head.Size > previousSize && head.Size <= previousSize+maxGroupedSize && d.volume.AllowsSize(head.Size)
+	if !hasValidSize || d.pending.CountVersions() >= maxPendingBlockCount || head.CommitNumber >= d.state.DurableNumber.Load()+engineabi.HeadCount-1 {
 		return false, nil
 	}
 	if err := f.checkLease(); err != nil {

@@ -11,9 +11,10 @@ static bool reserve_capacity(picket_file *file, int size) {
     if (size <= file->queue_capacity) {
         return true;
     }
-    // A small queue stays in the processor's cache, and a large one saves hand-offs.
-    int capacity =
-        size <= RETAINED_CAPACITY || picket_are_calls_direct() ? RETAINED_CAPACITY : MAX_CAPACITY;
+    // A small queue stays in the processor's cache, and a large one saves hand-offs. In a rollback
+    // mode, only a commit that fits can be pending.
+    bool prefers_small = picket_are_calls_direct() && !file->state->uses_group_commit;
+    int capacity = size <= RETAINED_CAPACITY || prefers_small ? RETAINED_CAPACITY : MAX_CAPACITY;
     void *queue = size <= capacity ? realloc(file->queue, capacity) : NULL;
     if (queue != NULL) {
         file->queue = queue;

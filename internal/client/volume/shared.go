@@ -33,6 +33,11 @@ func (c *counters) countCacheHits() uint64 {
 	return count
 }
 
+// AllowsSize reports whether a commit may grow the volume to size bytes.
+func (v *Volume) AllowsSize(size int64) bool {
+	return size <= MaxSize && v.session.CheckGrowth(v.ctx, uint64(size)) == nil
+}
+
 // GetCache returns the block cache of all volumes. It cannot fail once a volume has been opened.
 func (m *Manager) GetCache() (*blockcache.Cache, error) { return m.getCache() }
 

@@ -71,21 +71,30 @@ func (c *workerConnection) readSession(start time.Duration) bool {
 func (c *workerConnection) runTransaction() bool {
 	begin, previousSession, isRead := c.newEvent(history.Configure), c.session, rand.IntN(8) == 0
 	beginStatement := "BEGIN IMMEDIATE"
+	// What a write transaction reads counts once its COMMIT has succeeded, also if it has changed nothing.
+	isProvisionalRead := !isRead && rand.IntN(16) == 0
 	if isRead || rand.IntN(8) == 0 {
 		beginStatement = "BEGIN"
 	}
 	if !c.writer.executeOperation(begin, decodeOutput, beginStatement, selectParent) || !c.readSession(begin.Start) {
 		return false
 	}
-	if isRead {
+	if isRead || isProvisionalRead {
 		event := c.newEvent(history.Read)
 		if c.session != previousSession { // The snapshot may be older than the epoch.
 			event.Kind, event.Source, event.Session = history.View, history.Worker, 0
 		}
-		return c.writer.executeOperation(event, func(output string, event *history.Event) {
+		query := c.writer.database.buildReadStatement()
+		decodeRead := func(output string, event *history.Event) {
 			decodeReadOutput(output, event)
 			event.Start = begin.Start
-		}, c.writer.database.buildReadStatement()) && c.executeStatements("ROLLBACK")
+		}
+		if isRead {
+			return c.writer.executeOperation(event, decodeRead, query) && c.executeStatements("ROLLBACK")
+		}
+		var result string
+		return c.writer.executeOperation(c.newEvent(history.Configure), func(output string, _ *history.Event) { result = output }, query) &&
+			c.writer.executeOperation(event, func(_ string, event *history.Event) { decodeRead(result, event) }, "COMMIT")
 	}
 	event := c.newEvent(history.Commit)
 	event.Parent, event.IsMultiStripe = begin.Parent, rand.IntN(5) == 0

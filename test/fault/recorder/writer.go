@@ -69,7 +69,8 @@ func startProcess(recorder *Recorder, databases []database, parameters string, e
 		if requestsHandover[index] = rand.IntN(5) == 0; requestsHandover[index] {
 			firstURI = fmt.Sprintf("%s?%s&takeover=1&lock_timeout=%dms", database.name, parameters, rand.N(2*options.Lease).Milliseconds())
 		}
-		uris = append(uris, firstURI, uri)
+		// Two thirds of the connections use group commit.
+		uris = append(uris, fmt.Sprint(firstURI, "&group_commit=", min(rand.IntN(3), 1)), fmt.Sprint(uri, "&group_commit=", min(rand.IntN(3), 1)))
 	}
 	command := recorder.newClientCommand(uris...)
 	command.Env = append(command.Env, environment...)

@@ -1,0 +1,221 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+const (
+	selectHot, incrementHot   = "SELECT value FROM hot", "UPDATE hot SET value = value + 1"
+	selectCold, incrementCold = "SELECT value FROM cold", "UPDATE cold SET value = value + 1"
+	// agentInterface gives each connection its own process, with share=host.
+	agentInterface harness.Interface = "agent"
+)
+
+// runningCall is a call of an executor that runs beside the test.
+type runningCall struct {
+	finished chan struct{}
+	output   string
+	err      error
+}
+
+func (e executor) startCall(statements ...string) *runningCall {
+	call := &runningCall{finished: make(chan struct{})}
+	go func() {
+		defer close(call.finished)
+		call.output, call.err = e(statements...)
+	}()
+	return call
+}
+
+func (c *runningCall) waitForResult(...string) (string, error) {
+	<-c.finished
+	return c.output, c.err
+}
+
+// pendingGroups is a database whose first group is held by the proxies, while a second one waits for it.
+type pendingGroups struct {
+	t                     *testing.T
+	cluster               *harness.Cluster
+	proxies               []*harness.MessageProxy
+	database, journalMode string
+	// Only serial lacks group_commit=1.
+	writers                       []executor
+	hotReader, coldReader, serial executor
+	// commits has the COMMIT of each writer. The last one has changed nothing.
+	commits, reads []*runningCall
+}
+
+// changingWriterCount writers give one commit to the first group, and two to the second.
+const changingWriterCount = 3
+
+func (g *pendingGroups) openConnections(clientInterface harness.Interface) {
+	var configPath string
+	g.proxies, configPath = g.cluster.StartMessageProxies()
+	databases := append([]string{g.database + "?group_commit=0"}, slices.Repeat([]string{g.database + "?group_commit=1"}, changingWriterCount+3)...)
+	var executors []executor
+	if clientInterface == agentInterface {
+		host := g.cluster.NewHost()
+		for _, database := range databases {
+			options := harness.ClientOptions{Interface: harness.Extension, Database: database + "&share=host", ConfigPath: configPath, Environment: host.Environment}
+			executors = append(executors, g.cluster.StartClientWithOptions(options).Execute)
+		}
+	} else {
+		executors, _ = startExecutors(g.t, g.cluster, clientInterface, configPath, databases)
+	}
+	g.serial, g.hotReader, g.coldReader, g.writers = executors[0], executors[1], executors[2], executors[3:]
+	g.serial.expectOutput(g.t, "", "PRAGMA journal_mode="+g.journalMode, "CREATE TABLE hot AS SELECT 0 AS value", "CREATE TABLE cold AS SELECT 0 AS value", createItems)
+	for _, connection := range executors {
+		connection.expectOutput(g.t, "0", "PRAGMA busy_timeout=60000", selectCold, selectHot)
+	}
+}
+
+func hasRecords(message wire.Message) bool {
+	request, isAppend := message.(*wire.Append)
+	return isAppend && len(request.Records) > 0
+}
+
+// startCommits resets the tables, and leaves a pending commit for each writer.
+func (g *pendingGroups) startCommits() {
+	t := g.t
+	g.serial.expectOutput(t, "", "UPDATE hot SET value = 0", "UPDATE cold SET value = 0")
+	for _, proxy := range g.proxies {
+		proxy.Hold(hasRecords)
+	}
+	g.commits = nil
+	for index, writer := range g.writers {
+		writer.expectOutput(t, fmt.Sprint(index), "BEGIN IMMEDIATE", selectHot)
+		if index < changingWriterCount {
+			writer.expectOutput(t, "", incrementHot, insertItems("item", 2, 5000))
+		}
+		g.commits = append(g.commits, writer.startCall("COMMIT"))
+		harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+			if !slices.ContainsFunc(g.proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 }) {
+				return fmt.Errorf("no proxy holds a record of %s", g.database)
+			}
+			return nil
+		})
+	}
+	g.reads = []*runningCall{g.hotReader.startCall(selectHot)}
+	if g.journalMode == "wal" {
+		g.serial.expectOutput(t, "0", selectHot)
+		g.serial.expectCode(t, sqlclient.CodeBusy, "PRAGMA busy_timeout=20", "BEGIN IMMEDIATE")
+	}
+	g.reads = append(g.reads, g.serial.startCall("PRAGMA busy_timeout=60000", "UPDATE hot SET value = value RETURNING value"))
+	g.coldReader.expectOutput(t, "0", selectCold)
+	for index, call := range slices.Concat(g.commits, g.reads) {
+		select {
+		case <-call.finished:
+			t.Fatalf("call %d returned %q and %v before any record was stored", index, call.output, call.err)
+		default:
+		}
+	}
+}
+
+func (g *pendingGroups) releaseRecords() {
+	for _, proxy := range g.proxies {
+		proxy.Release(g.t.Context())
+	}
+}
+
+func (g *pendingGroups) expectSuccess() {
+	for _, commit := range g.commits {
+		executor(commit.waitForResult).expectOutput(g.t, "")
+	}
+	for _, read := range g.reads {
+		executor(read.waitForResult).expectOutput(g.t, fmt.Sprint(changingWriterCount))
+	}
+}
+
+// expectFailure lets a read that has started late return storedValue.
+func (g *pendingGroups) expectFailure(storedValue string) {
+	for index, commit := range g.commits {
+		_, err := commit.waitForResult()
+		assert.Contains(g.t, []int{sqlclient.CodeIOError, sqlclient.CodeFull}, sqlclient.GetCode(err), "commit %d returned %v", index, err)
+	}
+	for _, read := range g.reads {
+		if output, err := read.waitForResult(); sqlclient.GetCode(err) != sqlclient.CodeIOError {
+			assert.Equal(g.t, storedValue, output, "the error is %v", err)
+		}
+	}
+}
+
+func (g *pendingGroups) checkSharedRecord() {
+	g.startCommits()
+	previousCount := g.coldReader.readStatus(g.t).CommitCount
+	g.releaseRecords()
+	g.expectSuccess()
+	require.EqualValues(g.t, 2, g.coldReader.readStatus(g.t).CommitCount-previousCount, "the number of records")
+}
+
+func (g *pendingGroups) checkFailure(fault commitFault) {
+	t, faults := g.t, &commitFaults{}
+	g.startCommits()
+	faults.faults.Store(g.database, fault)
+	faults.refuseCommits(g.proxies)
+	for _, proxy := range g.proxies {
+		for _, request := range proxy.ListHeld() {
+			request.(*wire.Append).Records[0].Generation = 0 // The client sends the record again, and then meets the fault.
+		}
+	}
+	g.releaseRecords()
+	<-g.commits[0].finished
+	faults.faults.Delete(g.database)
+	validValues := []string{"0"}
+	if sent, isSent := faults.faultedRecords.Load(g.database); isSent && sent.(*sentRecord).isAcknowledged.Load() {
+		validValues = []string{"1"}
+	} else if fault == storedCommit || !isSent { // The record may still be in flight.
+		validValues = []string{"0", "1"}
+	}
+	storedValue, err := g.writers[0](selectHot)
+	require.NoError(t, err)
+	require.Contains(t, validValues, storedValue)
+	g.expectFailure(storedValue)
+
+	// The change counter gets the value that coldReader has seen in a discarded commit.
+	discardedCount := changingWriterCount - slices.Index([]string{"0", "1"}, storedValue)
+	g.writers[0].expectOutput(t, "", slices.Repeat([]string{incrementCold}, discardedCount)...)
+	for _, connection := range append([]executor{g.coldReader, g.hotReader, g.serial}, g.writers...) {
+		connection.expectOutput(t, fmt.Sprint(storedValue, "|", discardedCount), "SELECT * FROM hot, cold")
+		connection.expectOutput(t, "ok", "PRAGMA integrity_check")
+	}
+	for _, proxy := range g.proxies {
+		proxy.RefuseRequests(nil)
+	}
+}
+
+// checkLapsedLease lets another owner open the database before the records arrive.
+func (g *pendingGroups) checkLapsedLease() {
+	g.startCommits()
+	for _, proxy := range g.proxies {
+		proxy.Hold(func(wire.Message) bool { return true })
+	}
+	successor := openConnection(g.t, g.cluster, g.database+"?lock_timeout=1m")
+	g.releaseRecords()
+	g.expectFailure("SQLITE_IOERR")
+	successor.expectOutput(selectHot, "0")
+	successor.expectOutput("PRAGMA integrity_check", "ok")
+}
+
+func TestPendingCommitsShareTheirOutcome(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
+	runConcurrently(t, append([]harness.Interface{agentInterface}, interfaces...), func(t *testing.T, clientInterface harness.Interface) {
+		runConcurrently(t, journalModes, func(t *testing.T, journalMode string) {
+			g := &pendingGroups{t: t, cluster: cluster, database: fmt.Sprint(clientInterface, "-", journalMode), journalMode: journalMode}
+			g.openConnections(clientInterface)
+			g.checkSharedRecord()
+			g.checkFailure(absentCommit)
+			g.checkFailure(storedCommit)
+			g.checkLapsedLease()
+		})
+	})
+}
