@@ -37,7 +37,7 @@ func (s *Store) compactCommitSegment(segment uint64) error {
 	for index, move := range moves {
 		locations[index] = move.location
 	}
-	for data, err := range s.commitLog.ReadUncachedEntries(locations) {
+	for data, err := range s.commitLog.ReadEntriesToCompact(locations) {
 		move := moves[0]
 		moves = moves[1:]
 		move.database.noteRecordRead(move.lsn, move.location, err)

@@ -87,12 +87,17 @@ func (l *Log) needsCompactionLocked() bool {
 	if l.firstSegment >= l.end/l.segmentSize || l.segments[0].liveBytes == 0 {
 		return false
 	}
+	return l.start < l.compactionEnd || l.getDeadBytesLocked() > l.getMaxDeadBytesLocked()
+}
+
+// getMaxDeadBytesLocked returns the dead bytes above which compaction starts.
+func (l *Log) getMaxDeadBytesLocked() uint64 {
 	liveBytes := l.statistics.LiveBytes
 	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
 	if l.IsDiskFull() || l.isSpaceLow {
 		maxDeadBytes = l.segmentSize/2 + liveBytes/16
 	}
-	return l.start < l.compactionEnd || l.getDeadBytesLocked() > maxDeadBytes+l.getCopyPaddingLocked()
+	return maxDeadBytes + l.getCopyPaddingLocked()
 }
 
 func (l *Log) getDeadBytesLocked() uint64 { return l.end - l.start - l.statistics.LiveBytes }

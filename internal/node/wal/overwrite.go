@@ -44,7 +44,7 @@ func (l *Log) overwriteEntries(locations []Location) error {
 		err = l.runInMaintenance(func() error { return l.stopMaintenance(l.saveManifest(nil)) })
 	}
 	for len(locations) > 0 && err == nil {
-		count, size := l.measureSpan(locations, disk.Alignment)
+		count, size := l.measureSpan(locations, disk.Alignment, maxSpanSize)
 		err, locations = l.overwriteSpan(locations[:count], size), locations[count:]
 	}
 	if err != nil {

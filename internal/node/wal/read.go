@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
@@ -53,7 +54,7 @@ func readExtents(extents []extent) error {
 // ErrCorrupt or ErrUnreadable if the disk fails to return it intact. If the entry has been freed, it
 // may wrap ErrReleased.
 func (l *Log) Read(location Location) ([]byte, error) {
-	data, err := l.readBytes(location, headerSize+uint64(location.Size))
+	data, err := l.readBytes(location, headerSize+uint64(location.Size), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -63,44 +64,64 @@ func (l *Log) Read(location Location) ([]byte, error) {
 // ReadEntries yields the result of Read for each location. Entries that are
 // ascending and close to each other share one disk read and one buffer. The caller must not modify them.
 func (l *Log) ReadEntries(locations []Location) iter.Seq2[[]byte, error] {
-	return l.readEntries(locations, l.readCachedEntry)
-}
-
-// ReadUncachedEntries is ReadEntries for a caller that passes through the log once. Its reads would keep the cache filled.
-func (l *Log) ReadUncachedEntries(locations []Location) iter.Seq2[[]byte, error] {
-	return l.readEntries(locations, func(Location) ([]byte, bool) { return nil, false })
-}
-
-func (l *Log) readEntries(locations []Location, readCached func(Location) (entry []byte, isCached bool)) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for remaining := locations; len(remaining) > 0; {
-			if entry, isCached := readCached(remaining[0]); isCached {
+			if entry, isCached := l.readCachedEntry(remaining[0]); isCached {
 				if remaining = remaining[1:]; !yield(entry, nil) {
 					return
 				}
 				continue
 			}
-			count, size := l.measureSpan(remaining, maxSpanGapSize)
-			span, spanErr := l.readBytes(remaining[0], size)
-			for _, location := range remaining[:count] {
-				var entry []byte
-				var err error
-				if spanErr == nil {
-					entry, err = l.verifyEntry(location, span[l.getPosition(location)-l.getPosition(remaining[0]):])
-				} else {
-					entry, err = l.Read(location)
-				}
-				if !yield(entry, err) {
-					return
-				}
+			count, size := l.measureSpan(remaining, maxSpanGapSize, maxSpanSize)
+			if !l.yieldSpan(remaining[:count], size, nil, yield) {
+				return
 			}
 			remaining = remaining[count:]
 		}
 	}
 }
 
+// ReadEntriesToCompact is ReadEntries for the function of StartCompaction. It bypasses the cache, and
+// pauses between small reads, so the caller must hold no lock. An entry is valid only until the next one.
+func (l *Log) ReadEntriesToCompact(locations []Location) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		var buffer []byte
+		for remaining := locations; len(remaining) > 0; {
+			if buffer == nil {
+				buffer = disk.AllocateAligned(disk.MaxBackgroundIOSize)
+			}
+			// A read starts at the sector of its first entry.
+			count, size := l.measureSpan(remaining, maxSpanGapSize, disk.MaxBackgroundIOSize-l.sectorSize)
+			startTime := time.Now()
+			if !l.yieldSpan(remaining[:count], size, buffer, yield) {
+				return
+			}
+			l.pauseAfterRequest(startTime, l.isCompactionUrgentLocked)
+			remaining = remaining[count:]
+		}
+	}
+}
+
+// yieldSpan reads the entries of a result of measureSpan, into buffer if they fit. It returns false if yield does.
+func (l *Log) yieldSpan(locations []Location, size uint64, buffer []byte, yield func([]byte, error) bool) bool {
+	span, spanErr := l.readBytes(locations[0], size, buffer)
+	for _, location := range locations {
+		var entry []byte
+		var err error
+		if spanErr == nil {
+			entry, err = l.verifyEntry(location, span[l.getPosition(location)-l.getPosition(locations[0]):])
+		} else {
+			entry, err = l.Read(location)
+		}
+		if !yield(entry, err) {
+			return false
+		}
+	}
+	return true
+}
+
 // measureSpan returns how many of the first locations one read should cover, and the size of that read.
-func (l *Log) measureSpan(locations []Location, maxGapSize uint64) (count int, size uint64) {
+func (l *Log) measureSpan(locations []Location, maxGapSize, maxSize uint64) (count int, size uint64) {
 	l.mutex.Lock()
 	durableEnd := l.durableEnd
 	l.mutex.Unlock()
@@ -109,7 +130,7 @@ func (l *Log) measureSpan(locations []Location, maxGapSize uint64) (count int, s
 	for count = 1; count < len(locations); count++ {
 		nextStart := l.getPosition(locations[count])
 		nextEnd := nextStart + headerSize + uint64(locations[count].Size)
-		if nextStart < end || nextStart > end+maxGapSize || nextEnd > min(start+maxSpanSize, durableEnd) {
+		if nextStart < end || nextStart > end+maxGapSize || nextEnd > min(start+maxSize, durableEnd) {
 			break
 		}
 		end = nextEnd
@@ -139,11 +160,15 @@ func (l *Log) verifyEntry(location Location, data []byte) ([]byte, error) {
 	return payload, nil
 }
 
-// readBytes returns size bytes from the header of an entry on. They are all durable or all in one batch.
-func (l *Log) readBytes(location Location, size uint64) ([]byte, error) {
+// readBytes returns size bytes from the header of an entry on, in the aligned buffer if they fit. They are all durable or all in one batch.
+func (l *Log) readBytes(location Location, size uint64, buffer []byte) ([]byte, error) {
 	position := l.getPosition(location)
 	alignedStart := alignDown(position, l.sectorSize)
-	buffer := disk.AllocateAligned(int(alignUp(position+size, l.sectorSize) - alignedStart))
+	alignedSize := int(alignUp(position+size, l.sectorSize) - alignedStart)
+	if len(buffer) < alignedSize {
+		buffer = disk.AllocateAligned(alignedSize)
+	}
+	buffer = buffer[:alignedSize]
 	data := buffer[position-alignedStart:][:size:size]
 
 	l.mutex.Lock()

@@ -56,7 +56,7 @@ func (l *Log) readCachedEntry(location Location) (entry []byte, isCached bool) {
 		return nil, false
 	}
 	if mustLoad {
-		block.data, _ = l.readBytes(start, size)
+		block.data, _ = l.readBytes(start, size, nil)
 		close(block.loaded)
 	}
 	if <-block.loaded; block.data == nil {

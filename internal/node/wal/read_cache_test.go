@@ -23,7 +23,7 @@ func TestReadersOfInterleavedEntriesShareDiskReads(t *testing.T) {
 				require.NoError(t, log.WaitDurable(sequence))
 			}
 		}
-		for _, err := range log.ReadUncachedEntries(locations[0]) {
+		for _, err := range log.ReadEntriesToCompact(locations[0]) {
 			require.NoError(t, err)
 		}
 		require.Nil(t, log.readCache.blocks)

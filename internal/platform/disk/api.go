@@ -11,6 +11,8 @@ const (
 	Alignment = 4096
 	// MinSectorSize is the smallest sector size.
 	MinSectorSize = 512
+	// MaxBackgroundIOSize bounds the requests of background work, because those of transactions queue behind one; see journal/commit-tail.md.
+	MaxBackgroundIOSize = 128 << 10
 )
 
 // AllocateAligned returns size zero bytes at an address that is a multiple of Alignment.
