@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
@@ -97,6 +98,7 @@ func (l *Log) loadManifest(hasSegmentFiles bool) error {
 	l.pool.fileSize, l.position = m.segmentSize, m.position
 	if !l.options.IsBulk {
 		l.pool.zeros = disk.AllocateAligned(int(min(zeroWriteSize, m.segmentSize)))
+		l.pool.pauseAfterWrite = func(startTime time.Time) { l.pauseAfterRequest(startTime, l.isGrowthUrgentLocked) }
 	}
 	for _, number := range m.fileNumbers {
 		file, err := l.pool.openFile(number)

@@ -27,3 +27,8 @@ func (l *Log) isCompactionUrgentLocked() bool {
 	deadBytes, maxDeadBytes := l.getDeadBytesLocked(), l.getMaxDeadBytesLocked()
 	return l.start < l.compactionEnd || deadBytes < maxDeadBytes/2 || deadBytes > maxDeadBytes*3/2
 }
+
+// isGrowthUrgentLocked reports whether the log is being opened, or lacks more than half a segment of its spare space.
+func (l *Log) isGrowthUrgentLocked() bool {
+	return !l.isReleasing || l.getPreparedEndLocked()+l.segmentSize/2 < l.end+l.getReserveSize(priorityNormal)+l.spareTarget
+}

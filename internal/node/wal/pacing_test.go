@@ -69,3 +69,23 @@ func TestCompactionPausesBetweenSmallReadsUnlessItIsUrgent(t *testing.T) {
 		})
 	}
 }
+
+func TestZeroingPausesUnlessSpareSpaceIsLow(t *testing.T) {
+	t.Parallel()
+	const segmentSize = 8 * zeroWriteSize
+	for entrySize, expectedWriteCount := range map[int]int{100: 2, segmentSize * 3 / 4: 8} {
+		synctest.Test(t, func(t *testing.T) {
+			fileSystem := memdisk.New(memdisk.Options{})
+			log := openCompactingTable(t, fileSystem, Options{SegmentSize: segmentSize})
+			synctest.Wait()
+			require.NoError(t, log.tryCommitVersion(0, segmentSize-100))
+			waitUntilIdle()
+			fileSystem.SetLatency(requestLatency)
+			getCount := countOperations(fileSystem)
+			_, err := log.appendVersion(1, entrySize, log.Append)
+			require.NoError(t, err)
+			time.Sleep(8*requestLatency - 1)
+			require.Equal(t, expectedWriteCount, getCount(memdisk.OperationWrite), "after an entry of %d bytes", entrySize)
+		})
+	}
+}

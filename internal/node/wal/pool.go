@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
@@ -35,8 +36,10 @@ type filePool struct {
 	directory  string
 	fileSize   uint64
 	// zeros is nil if new files are only allocated.
-	zeros      []byte
-	nextNumber uint64
+	zeros []byte
+	// pauseAfterWrite follows each write of zeros.
+	pauseAfterWrite func(startTime time.Time)
+	nextNumber      uint64
 	// files and damagedFiles are not in the manifest, or are about to leave it.
 	files, damagedFiles []segmentFile
 	// unusedCount is the minimum length of files since the last call of markUnusedFiles.
@@ -117,9 +120,11 @@ func (p *filePool) initializeFile(file disk.File) error {
 		return err
 	}
 	for offset := uint64(0); p.zeros != nil && offset < p.fileSize; offset += zeroWriteSize {
+		startTime := time.Now()
 		if _, err := file.WriteAt(p.zeros[:min(zeroWriteSize, p.fileSize-offset)], int64(offset)); err != nil {
 			return err
 		}
+		p.pauseAfterWrite(startTime)
 	}
 	return file.Sync()
 }
