@@ -11,7 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
-const requestLatency = time.Millisecond
+const requestLatency = 100 * time.Microsecond
 
 func TestCompactionPausesBetweenSmallReadsUnlessItIsUrgent(t *testing.T) {
 	t.Parallel()
@@ -59,7 +59,7 @@ func TestCompactionPausesBetweenSmallReadsUnlessItIsUrgent(t *testing.T) {
 					key++
 				}
 				require.Len(t, locations, int(key))
-				require.Equal(t, 5, readCount, "four reads of 400 KB of small entries, and one of the large entry")
+				require.Equal(t, 7, readCount, "four reads of 400 KB of small entries and one of the large entry, of which two span two files")
 				expected := time.Duration(readCount) * requestLatency
 				if test.expectsPause {
 					expected *= 1 + requestPauseFactor
@@ -78,8 +78,11 @@ func TestZeroingPausesUnlessSpareSpaceIsLow(t *testing.T) {
 			fileSystem := memdisk.New(memdisk.Options{})
 			log := openCompactingTable(t, fileSystem, Options{SegmentSize: segmentSize})
 			synctest.Wait()
-			require.NoError(t, log.tryCommitVersion(0, segmentSize-100))
-			waitUntilIdle()
+			// These fill two segments, so the next entry starts a third.
+			for _, size := range []int{segmentSize * 3 / 2, segmentSize / 2} {
+				require.NoError(t, log.tryCommitVersion(0, size-100))
+				waitUntilIdle()
+			}
 			fileSystem.SetLatency(requestLatency)
 			getCount := countOperations(fileSystem)
 			_, err := log.appendVersion(1, entrySize, log.Append)
