@@ -260,7 +260,7 @@ func (s *Store) executePlan(w *window, state *header, end slot, plan foldPlan, p
 	// An owner's appended blocks stay in the page cache, because an import is often read at once.
 	w.writesWholeTables, w.bypassesPageCache = !plan.isAppend, !plan.isAppend
 	if plan.isCopy {
-		w.useCopyIO()
+		w.useBackgroundIO()
 	}
 	for position := range w.runReaders {
 		w.runReaders[position].minReadSize = sequentialIOSize

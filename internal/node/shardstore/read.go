@@ -127,7 +127,7 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 	next := shard.countSlots(request.FirstBlock)
 	scanned := span{next, getWindowSpan(next, maxBlockCount).end + (maxScannedWindowCount-1)*windowSize}
 	err = s.readSnapshot(shard, scanned, readByPath, func(w *window, blocks span) error {
-		w.useCopyIO()
+		w.useBackgroundIO()
 		deltaCount, limit := 0, s.options.PageBlockCount
 		for blockCount := 0; next < blocks.end && blockCount < limit && deltaCount < maxScannedDeltaCount; next = w.end {
 			w.loadChanges(getWindowSpan(next, min(blocks.end, next+slot(limit))), request.Since)

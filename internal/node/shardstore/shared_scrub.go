@@ -28,7 +28,7 @@ func (r *fileReferences) setWindowIntact(reference *frozenFile, windowIndex int,
 // users. The others check their tables and run files, and the blocks too once that window has damage.
 // It fails if a block is neither verified nor reported for repair.
 func (s *Store) scrubWindow(w *window, blocks span) error {
-	w.bypassesPageCache = true
+	w.useBackgroundIO()
 	w.loadTable(blocks, selectAll)
 	w.recordTableStamps()
 	windowIndex, isVerifier, isVerified := int(blocks.first/windowSize), false, false

@@ -9,11 +9,8 @@ import (
 // minUnbufferedSize is the size from which a direct transfer takes less CPU time than the page cache, although it waits for the disk.
 const minUnbufferedSize = 16 * blockSize
 
-// copyIOSize bounds the disk requests of a copy between nodes, because those of transactions queue behind one; see journal/rebuilds.md.
-const copyIOSize = 128 << 10
-
-// useCopyIO keeps a copy between nodes from displacing the page cache, and from occupying the disk with a whole window at once.
-func (w *window) useCopyIO() { w.bypassesPageCache, w.maxIOSize = true, copyIOSize }
+// useBackgroundIO keeps scrubbing or a copy between nodes from displacing the page cache, and from occupying the disk with a whole window at once.
+func (w *window) useBackgroundIO() { w.bypassesPageCache, w.maxIOSize = true, disk.MaxBackgroundIOSize }
 
 // getUnbufferedFile returns nil unless a transfer of size bytes of the shard's own file should and can bypass the page cache.
 func (w *window) getUnbufferedFile(size int) *shardFile {
