@@ -29,6 +29,7 @@ const heapGoal = 256 << 20
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
 // It follows the list of monitors in configPath, the file from which configuration was loaded.
 func Run(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) error {
+	heapgoal.RequestHugePages(heapGoal)
 	for {
 		err := runProcess(ctx, configuration, configPath, logger)
 		if !errors.Is(err, ErrHistoryChanged) {
