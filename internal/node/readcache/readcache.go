@@ -13,6 +13,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/prefetch"
 )
 
 // PageSize is the unit of the cache.
@@ -88,7 +90,7 @@ func (c *Cache) visitPages(first Key, pageCount int, visit func(pageIndex int, s
 	defer runtime.KeepAlive(c)
 	for pageIndex := range pageCount {
 		key := first + Key(pageIndex)
-		s := &c.sets[key%Key(len(c.sets))]
+		s := c.prefetchSet(key)
 		s.mutex.Lock()
 		way := slices.Index(s.keys[:], key)
 		// An empty way has key 0, so that page is never cached.
@@ -99,6 +101,20 @@ func (c *Cache) visitPages(first Key, pageCount int, visit func(pageIndex int, s
 		}
 	}
 	return true
+}
+
+// prefetchSet returns the set of key. Its mutex would make the loads of its other cache lines wait for the first.
+func (c *Cache) prefetchSet(key Key) *set {
+	s := &c.sets[key%Key(len(c.sets))]
+	prefetch.LoadValue(s)
+	return s
+}
+
+// PrepareLookup lets the processor's cache misses overlap, if it precedes the lookups of several keys.
+func (c *Cache) PrepareLookup(key Key) {
+	if c != nil {
+		c.prefetchSet(key)
+	}
 }
 
 func getPage(pages []byte, index int) []byte { return pages[index*PageSize:][:PageSize] }

@@ -54,9 +54,9 @@ func (s *Store) findShard(key Key) *shard {
 	if !s.IsRecovered() {
 		return nil
 	}
-	value, _ := s.shardIndex.Load(key)
-	found, _ := value.(*shard)
-	return found
+	s.shardIndexMutex.RLock()
+	defer s.shardIndexMutex.RUnlock()
+	return s.shardIndex[key]
 }
 
 func (s *Store) findOrCreateShard(key Key) *shard {
@@ -73,7 +73,9 @@ func (s *Store) findOrCreateShard(key Key) *shard {
 			shard.header.Serial, shard.header.FoldedSerial = end, end
 		}
 		s.groups[group][key] = shard
-		s.shardIndex.Store(key, shard)
+		s.shardIndexMutex.Lock()
+		s.shardIndex[key] = shard
+		s.shardIndexMutex.Unlock()
 		s.shardChangeCount.Add(1)
 	}
 	return s.groups[group][key]
@@ -84,7 +86,9 @@ func (s *Store) forgetShard(key Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.shardChangeCount.Add(1)
-	s.shardIndex.Delete(key)
+	s.shardIndexMutex.Lock()
+	delete(s.shardIndex, key)
+	s.shardIndexMutex.Unlock()
 	if delete(s.groups[group], key); len(s.groups[group]) == 0 {
 		delete(s.groups, group)
 	}

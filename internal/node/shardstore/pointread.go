@@ -158,15 +158,17 @@ func (r *pointRead) isCacheable(load *pageLoad) bool {
 func (r *pointRead) startLoads(queue disk.ReadQueue) {
 	dataSize := len(r.result.Checksums) * blockSize
 	size := dataSize
+	r.cache = r.store.readCache.Load()
 	for index := range r.loads {
-		if load := &r.loads[index]; load.kind != blockPages {
+		load := &r.loads[index]
+		if r.cache.PrepareLookup(load.cacheKey); load.kind != blockPages {
 			size += load.count * blockSize
 		}
 	}
 	if cap(r.memory) < size {
 		r.memory = disk.AllocateAligned(size)
 	}
-	r.memory, r.result.Data, r.cache = r.memory[:size], r.memory[:dataSize], r.store.readCache.Load()
+	r.memory, r.result.Data = r.memory[:size], r.memory[:dataSize]
 	content, spare, loadIndex := r.result.Data, r.memory[dataSize:], 0
 	for _, blocks := range r.spans {
 		storedSize := 0

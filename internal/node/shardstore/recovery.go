@@ -51,7 +51,9 @@ func (s *Store) discardReplayedState() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	clear(s.groups)
-	s.shardIndex.Clear()
+	s.shardIndexMutex.Lock()
+	clear(s.shardIndex)
+	s.shardIndexMutex.Unlock()
 	clear(s.unverified)
 }
 

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/pumice-fleetworks/picket/internal/node/readcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -44,7 +45,7 @@ func (d *pageDecoder) decodePages(deltas []overlayDelta, stored *runIndex, pages
 
 // decodeRecords appends the deltas within blocks. Unless it finds a later one, it returns the incomplete last record.
 func (x *runIndex) decodeRecords(deltas []overlayDelta, records []byte, blocks span) (_ []overlayDelta, incomplete []byte) {
-	for {
+	for records = skipRecords(records, blocks.first); ; {
 		stamp, stampSize := binary.Uvarint(records)
 		if stampSize <= 0 {
 			return deltas, records
@@ -60,6 +61,31 @@ func (x *runIndex) decodeRecords(deltas []overlayDelta, records []byte, blocks s
 		}
 		records = rest
 	}
+}
+
+// skipRecords drops most of the records below slot first. A page can have 200, so it decodes only their slots and sizes, without branches.
+// It leaves the last records, and any with an unusually long field, to the caller.
+func skipRecords(records []byte, first slot) []byte {
+	const wordSize, continuationBits = 8, 0x8080808080808080
+	offset := 0
+	for offset+4*wordSize <= len(records) {
+		fields := (*[4 * wordSize]byte)(records[offset:])
+		stampSize := bits.TrailingZeros64(^binary.LittleEndian.Uint64(fields[:])&continuationBits)/8 + 1
+		word := binary.LittleEndian.Uint64(fields[stampSize:])
+		endBits := ^word & continuationBits
+		slotSize := bits.TrailingZeros64(endBits)/8 + 1
+		word &= endBits ^ (endBits - 1)
+		index := word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0x7f<<28)
+		sizeOffset := stampSize + slotSize + wordSize
+		low, high := int(fields[sizeOffset]), int(fields[sizeOffset+1])
+		high &= -(low >> 7)
+		end := offset + sizeOffset + 1 + low>>7 + low&0x7f + high<<7
+		if index >= uint64(first) || end > len(records) || stampSize > wordSize || slotSize > binary.MaxVarintLen32 || high > 0x7f {
+			break
+		}
+		offset = end
+	}
+	return records[offset:]
 }
 
 // runReader reads and decodes the deltas of one stored run. All its reads are aligned.

@@ -129,11 +129,12 @@ type Store struct {
 	stopTasks          context.CancelFunc
 	tasks              sync.WaitGroup
 
-	// mutex guards the following fields. No other lock is acquired under it.
+	// mutex guards the following fields. Only shardIndexMutex is acquired under it.
 	mutex  sync.Mutex
 	groups map[placement.GroupIndex]map[Key]*shard
-	// shardIndex has the same shards by Key. Only a change needs mutex, which the pollers would otherwise share.
-	shardIndex sync.Map
+	// shardIndex has the same shards by Key. A lookup needs only shardIndexMutex, and a change both.
+	shardIndex      map[Key]*shard
+	shardIndexMutex sync.RWMutex
 	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
 	unverified map[*shard]span
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
@@ -183,6 +184,7 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		urgentSignal:       make(chan struct{}, 1),
 		trimSignal:         make(chan struct{}, 1),
 		descriptors:        descriptorCache{shards: make([]*shard, options.OpenFileCount)},
+		shardIndex:         make(map[Key]*shard),
 		pauseLock:          make(ioLock, 1),
 		groups:             make(map[placement.GroupIndex]map[Key]*shard),
 	}
