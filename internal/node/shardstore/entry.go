@@ -111,8 +111,9 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 	if shard.endsReplacement(&record.header) {
 		record.Replacement = replacementFolded
 	}
-	const maxFieldsSize = 384
-	encoding := codec.AppendValue(make([]byte, 0, maxFieldsSize+len(record.Name)+len(record.Deltas)), &record)
+	// Unlike make, the growth for Deltas does not clear the memory.
+	const usualFieldsSize = 256
+	encoding := codec.AppendValue(make([]byte, 0, usualFieldsSize), &record)
 	location, sequence, err := appendEntry(encoding)
 	for errors.Is(err, wal.ErrOverloaded) {
 		if err = s.log.WaitForSpace(len(encoding)); err == nil {

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"strconv"
 
 	"github.com/zeebo/xxh3"
 
@@ -74,7 +76,7 @@ func decodeTableEntry(data []byte) tableEntry {
 // getFileName uses a cryptographic hash, because clients choose database names.
 func getFileName(key Key) string {
 	hash := sha256.Sum256([]byte(key.Name))
-	return fmt.Sprintf("%x-%d", hash[:16], key.Shard)
+	return hex.EncodeToString(hash[:16]) + "-" + strconv.Itoa(int(key.Shard))
 }
 
 func (s *Store) getPath(fileName string) string { return s.fileDirectory + "/" + fileName }

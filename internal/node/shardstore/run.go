@@ -41,7 +41,7 @@ func (h *shard) parseRun(deltas []byte, stamp uint64) (*run, error) {
 		return nil, nil
 	}
 	result := &run{stamp: stamp, partCount: 1, deltas: deltas}
-	minIndex, index := uint64(0), make([]runElement, 0, windowSize)
+	minIndex, index := uint64(0), make([]runElement, 0, 2*windowSize)
 	for remaining := deltas; len(remaining) > 0; {
 		block, rest, err := delta.ParseBlock(remaining)
 		if err != nil {

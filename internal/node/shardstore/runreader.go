@@ -3,7 +3,6 @@ package shardstore
 import (
 	"cmp"
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/pumice-fleetworks/picket/internal/node/readcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -63,29 +62,31 @@ func (x *runIndex) decodeRecords(deltas []overlayDelta, records []byte, blocks s
 	}
 }
 
-// skipRecords drops most of the records below slot first. A page can have 200, so it decodes only their slots and sizes, without branches.
-// It leaves the last records, and any with an unusually long field, to the caller.
+// skipRecords drops the records below slot first, except near the end. A page can have 200, so it decodes only their slots and sizes.
 func skipRecords(records []byte, first slot) []byte {
-	const wordSize, continuationBits = 8, 0x8080808080808080
+	const checksumSize, maxFieldsSize = 8, 3*binary.MaxVarintLen64 + 8
 	offset := 0
-	for offset+4*wordSize <= len(records) {
-		fields := (*[4 * wordSize]byte)(records[offset:])
-		stampSize := bits.TrailingZeros64(^binary.LittleEndian.Uint64(fields[:])&continuationBits)/8 + 1
-		word := binary.LittleEndian.Uint64(fields[stampSize:])
-		endBits := ^word & continuationBits
-		slotSize := bits.TrailingZeros64(endBits)/8 + 1
-		word &= endBits ^ (endBits - 1)
-		index := word&0x7f | word>>1&(0x7f<<7) | word>>2&(0x7f<<14) | word>>3&(0x7f<<21) | word>>4&(0x7f<<28)
-		sizeOffset := stampSize + slotSize + wordSize
-		low, high := int(fields[sizeOffset]), int(fields[sizeOffset+1])
-		high &= -(low >> 7)
-		end := offset + sizeOffset + 1 + low>>7 + low&0x7f + high<<7
-		if index >= uint64(first) || end > len(records) || stampSize > wordSize || slotSize > binary.MaxVarintLen32 || high > 0x7f {
+	for offset+maxFieldsSize <= len(records) {
+		_, next := decodeUvarint(records, offset)
+		index, next := decodeUvarint(records, next)
+		size, next := decodeUvarint(records, next+checksumSize)
+		if index >= uint64(first) || size > uint64(len(records)-next) {
 			break
 		}
-		offset = end
+		offset = next + int(size)
 	}
 	return records[offset:]
+}
+
+// decodeUvarint needs binary.MaxVarintLen64 bytes from offset on. Unlike binary.Uvarint, it does not check for an overflow.
+func decodeUvarint(data []byte, offset int) (value uint64, end int) {
+	for shift := uint(0); ; shift += 7 {
+		next := data[offset]
+		value, offset = value|uint64(next&0x7f)<<(shift&63), offset+1
+		if next < 0x80 || shift == 63 {
+			return value, offset
+		}
+	}
 }
 
 // runReader reads and decodes the deltas of one stored run. All its reads are aligned.
