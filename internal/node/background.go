@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
+	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -75,6 +76,7 @@ type backgroundCall struct {
 }
 
 func (c backgroundCall) RunTask() {
+	heapgoal.GrowStack()
 	c.queueReply(c.handle())
 	c.responder.FlushReplies()
 }

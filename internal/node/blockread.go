@@ -13,7 +13,7 @@ import (
 type readReactor struct {
 	*shardstore.PointReader
 	// waiting has the requests that have found the reader full, oldest first.
-	waiting []*pointCall
+	waiting []*call
 	// answered has the requests whose replies are queued, so that the replies to one client share a packet.
 	answered []transport.Responder
 }
@@ -54,13 +54,8 @@ func (r *readReactor) startWaitingReads() (hasStarted bool) {
 	return hasStarted
 }
 
-// pointCall implements shardstore.PointReceiver.
-type pointCall struct {
-	*call
-	reactor *readReactor
-}
-
-func (c *pointCall) FinishPointRead(blocks *wire.BlockRange) {
+// FinishPointRead implements shardstore.PointReceiver.
+func (c *call) FinishPointRead(blocks *wire.BlockRange) {
 	if blocks == nil {
 		c.readBlocksInBackground()
 		return
@@ -77,10 +72,10 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 	}
 	if responder, mayHaveReactor := c.responder.(transport.ReactorResponder); mayHaveReactor {
 		if reactor, hasReactor := responder.GetReactor(n).(*readReactor); hasReactor {
-			if read := (&pointCall{c, reactor}); reactor.IsFull() {
-				reactor.waiting = append(reactor.waiting, read)
+			if c.reactor = reactor; reactor.IsFull() {
+				reactor.waiting = append(reactor.waiting, c)
 			} else {
-				reactor.StartRead(request, read)
+				reactor.StartRead(request, c)
 			}
 			return
 		}

@@ -24,6 +24,10 @@ type call struct {
 	mapVersion uint64
 	// startUptime is the node's uptime when the handler got the request.
 	startUptime time.Duration
+	// reactor is set for a point read.
+	reactor *readReactor
+	// reply would otherwise be a second allocation.
+	reply wire.Reply
 }
 
 // HandleRequest implements transport.Handler.
@@ -192,13 +196,14 @@ func (n *Node) FinishBatch(class transport.TrafficClass) {
 
 func (c *call) queueReply(body wire.Message, err error) {
 	n := c.node
-	reply := wire.NewReply(body, err)
+	reply := &c.reply
+	*reply = wire.NewReply(body, err)
 	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)
 	reply.IsDiskFull, reply.HasBackupService = n.locks.IsDiskFull(), n.backupServices.HasService(c.startUptime)
 	n.requestLatencies[classifyRequest(c.request)].AddSample(time.Since(n.startTime) - c.startUptime)
-	c.responder.QueueReply(&reply)
+	c.responder.QueueReply(reply)
 }
 
 func (c *call) replyWhenDurable(sequence wal.Sequence, err error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -130,6 +131,7 @@ func (p *foldPool) startFold(ctx context.Context, candidate foldCandidate) {
 	}
 	s.scheduledSize.Add(candidate.pendingSize)
 	s.tasks.Go(func() {
+		heapgoal.GrowStack()
 		err := s.foldShard(ctx, candidate.shard, candidate.isIncremental)
 		s.scheduledSize.Add(-candidate.pendingSize) // After a failure, other folds must free that memory.
 		s.waitAfterFailure(ctx, err, p.signal)
