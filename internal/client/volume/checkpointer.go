@@ -87,7 +87,7 @@ func (c *checkpointer) scheduleNextLocked() {
 func (c *checkpointer) getThreshold() int64 {
 	manager := c.manager
 	fairShare := manager.limits.TotalMemtableSize / max(manager.memtableCount.Load(), 1)
-	return min(manager.limits.CheckpointSize, fairShare*3/4)
+	return min(manager.limits.CheckpointSize, fairShare)
 }
 
 // isDueLocked compares the memtable with a size between half and one and a half times the threshold. That
