@@ -3,6 +3,10 @@ package btree
 // maxCachedChainSize is the number of bytes at the start of an overflow chain that may have been fetched with its leaf.
 const maxCachedChainSize = 64 << 10
 
+// Each search of an index leaf parses all its entries. After maxFailedSearchCount of them have found
+// no scan, as in small transactions, the next waits for delayedLeafCount further table leaves.
+const maxFailedSearchCount, delayedLeafCount = 4, 3
+
 // Source is the committed content of a database. volume.Volume documents the methods.
 type Source interface {
 	PeekAt(p []byte, offset int64) bool
@@ -18,6 +22,8 @@ type Source interface {
 type Prefetcher struct {
 	// indexLeafOffset is that of the last index leaf, until the next table leaf that continues no scan. Else it is 0.
 	indexLeafOffset int64
+	// failedSearchCount counts consecutive searches, and unsearchedCount the table leaves since the last index leaf that have had none.
+	failedSearchCount, unsearchedCount int
 	// scans is ordered by last use, newest first. The second lets a scan outlast the lookups of a join.
 	scans       [2]indexScan
 	spareRowIDs []int64
@@ -42,7 +48,7 @@ func (p *Prefetcher) PrepareRead(source Source, offset int64) {
 
 // RecordIndexLeaf is RecordPage for an index leaf whose content is in the cache.
 func (p *Prefetcher) RecordIndexLeaf(offset int64, pageSize int) {
-	p.indexLeafOffset = offset
+	p.indexLeafOffset, p.unsearchedCount = offset, 0
 	p.joins.addLeaf(recentLeaf{uint32(offset / int64(pageSize)), rowIDRange{1, 0}, 0})
 }
 
@@ -98,12 +104,16 @@ func (p *Prefetcher) advanceScans(cached treeReader, rows rowIDRange) (isFound b
 	if p.indexLeafOffset == 0 {
 		return false
 	}
+	if p.failedSearchCount >= maxFailedSearchCount && p.unsearchedCount < delayedLeafCount && !p.IsScanning() {
+		p.unsearchedCount++
+		return false
+	}
 	p.spareRowIDs = p.spareRowIDs[:0]
 	leafIndex := uint32(p.indexLeafOffset / int64(cached.pageSize))
 	cached.visitPage(leafIndex, func(leaf page) { p.spareRowIDs = leaf.appendRowIDs(p.spareRowIDs) })
 	started, isFound := startScan(p.spareRowIDs, rows, &p.scans[0])
-	if isFound {
-		started.leafCursor = leafCursor{leafIndex: leafIndex}
+	if p.failedSearchCount++; isFound {
+		started.leafCursor, p.failedSearchCount = leafCursor{leafIndex: leafIndex}, 0
 		p.addScan(started, 1)
 	}
 	// Between two index leaves a scan reads the row of an interior entry, which may be reported after the second leaf.

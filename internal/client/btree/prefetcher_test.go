@@ -12,12 +12,13 @@ const smallPageSize = 512
 // indexLeafSource has one cached page, at the offset smallPageSize. It counts the calls of FetchPages, which wait.
 type indexLeafSource struct {
 	Source
-	indexLeaf  []byte
-	fetchCount int
+	indexLeaf             []byte
+	fetchCount, peekCount int
 }
 
 func (s *indexLeafSource) PeekAt(p []byte, offset int64) bool {
 	copy(p, s.indexLeaf)
+	s.peekCount++
 	return offset == smallPageSize
 }
 
@@ -54,4 +55,28 @@ func TestMayBlockCoversScanThatStartsWithinOneReport(t *testing.T) {
 	}
 	require.Positive(t, source.fetchCount)
 	require.True(t, mayBlock)
+}
+
+func TestPointReadsStopSearchingIndexLeavesUntilScanStarts(t *testing.T) {
+	const entryCount, unlistedRowID, transactionCount = 50, 100, 1000
+	var entries [][]byte
+	for rowID := range byte(entryCount) {
+		entries = append(entries, []byte{3, 2, 1, rowID})
+	}
+	source := &indexLeafSource{indexLeaf: buildSmallLeaf(leafIndexType, entries...)}
+	var prefetcher Prefetcher
+	readRow := func(rowID byte) {
+		prefetcher.RecordPage(source, buildSmallLeaf(leafTableType, []byte{2, rowID, 2, 0}), (2+int64(rowID))*smallPageSize)
+	}
+	for range transactionCount {
+		prefetcher.RecordIndexLeaf(smallPageSize, smallPageSize)
+		readRow(unlistedRowID)
+	}
+	require.Less(t, source.peekCount, transactionCount/2)
+
+	prefetcher.RecordIndexLeaf(smallPageSize, smallPageSize)
+	for rowID := range byte(delayedLeafCount + minScanReadCount) {
+		readRow(rowID)
+	}
+	require.Equal(t, minScanReadCount, prefetcher.scans[0].readCount)
 }
