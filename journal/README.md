@@ -34,6 +34,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The Go driver uses no private field of mattn/go-sqlite3](driver-without-reflection.md)
 - [Erasing deleted rows](erasure.md)
 - [An event loop for the extension](event-loop.md)
+- [A commit that completes in a callback](commit-callbacks.md)
 - [The fault check on real processes](fault-check.md)
 - [Leases and fencing](fencing.md)
 - [Ten minutes of load and faults on the quarter](fleet-plans.md)

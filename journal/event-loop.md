@@ -55,4 +55,4 @@ A busy process either loses throughput, or spins for 50 to 75 µs in each commit
 My wrong guess was that threads started on demand would match the Go scheduler under load. It already shares each wake-up among several commits there, and takes only a tenth of the CPU time.
 I did not find the cause of the lost throughput. Starting runners sooner did not restore it. Runs on a loaded machine had not shown it at all.
 
-Not tried: a loop that hands all work back to the Go scheduler above a task rate, and a commit that completes in a callback, as a miss now does. The second needs no private structure.
+[A commit that completes in a callback](commit-callbacks.md) has since removed those wake-ups without any private structure.

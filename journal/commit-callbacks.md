@@ -1,0 +1,56 @@
+# A commit that completes in a callback
+
+## Problem
+
+One process stopped at 125,000 commits/s on tmpfs with half of the cores idle, and a quiet one spent a third of its CPU time on the Go scheduler's wake-ups.
+[An event loop](event-loop.md) had removed those, but wrote to the runtime's private state, and lost throughput in a busy process.
+
+## Where the time went
+
+Timestamps in `e93131ad` gave these means in µs, in one run of 2 s for each column. It had 133 databases in WAL mode on tmpfs, on a 32-core Xeon VM with little other work.
+
+| Step | 53,200 commits/s | Closed loop, 168,000 |
+|---|---|---|
+| Go takes the request | 11 | 23 |
+| A worker starts | 8 | 58 |
+| Wait for a frame, and for its leader to run | 30 | 59 |
+| From the first send to the third acknowledgement | 117 | 329 |
+| Of that: the three sends; a node's batch; from a node's reply to its handler | 46; 27; 30 | 74; 56; 68 |
+| The leader resumes | 17 | 58 |
+| The writer resumes | 15 | 106 |
+| Comparing pages and updating the cache | 19 | 17 |
+| The host's thread resumes | 15 | 44 |
+
+I had expected one saturated serial section. There is none: a node's poller was 40% busy, and a connection's sender 35%. Each of about nine steps takes two to seven times as long as at the lower rate.
+The whole machine spent 109 µs on a commit, so 32 cores end at 290,000 commits/s, 1.7 times that rate, even if no thread ever waited for another.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Split each layer into a start and a completion | Not built. A commit passes a dozen functions with deferred unlocks, and the driver and the agent need their blocking forms too |
+| **Run the blocking code in a coroutine of `iter.Pull`** | Kept. A switch to it is a call on the same thread. Only the stream's signal changes, so there is still one protocol |
+| Compare, send or update the cache on the host's thread | Not built. That thread [may not run Go](host-signals.md), so it would need a second encoder, cache and TLS in C |
+| A timer that replaces a blocked dispatcher, as in the loop | Not built. Four dispatchers wait on futexes, and the last free one runs no commit. That needs no timer, and no eventfd |
+
+A dispatcher runs one commit of each pass, and gives the others to goroutines. The poller starts a goroutine for every two finished commits. So a busy process uses the Go scheduler as before.
+`docs/design/extension.md` says which part may block.
+
+These single runs of 1.2 s chose the design. The machine's speed drifted by a third within a minute, so only large differences and the counts mean anything.
+
+| | 6,650 commits/s: client CPU, µs; context switches | 53,200: p50, ms; CPU | Closed loop, commits/s |
+|---|---|---|---|
+| Before | 252; 6.8 | 0.29; 115 | 215,000 |
+| Coroutines | 197; 4.3 | 0.32; 103 | 183,000 |
+| With the poller in the Go scheduler | 209; 5.9 | 0.35; 106 | 190,000 |
+| With one dispatcher that runs every commit | 185; 3.8 | **1.29**; 86 | **86,000** |
+
+The last row is the pure callback design, and makes the serial section that the old path did not have.
+In the Go driver a poller that waits in the kernel saved no context switch, so there it stays in the scheduler. The agent has no coroutines yet.
+
+## What remains
+
+At 6,650 commits/s the Go scheduler is now 4% of the client's samples. SQLite, the glue and the generator have 39%, the three sends 18%, and the poller 14%. Comparing and installing have 12%.
+
+The large shape's profile was as flat. Its only large function parsed a whole index leaf for each missed row, in search of an index scan, and took 4.7%.
+After four searches without a result, a search now waits for the fourth missed row. A scan that follows point reads is so detected three misses later.
