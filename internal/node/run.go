@@ -23,7 +23,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
-// heapGoal is the heap size above which the collector allows the least garbage.
+// heapGoal is the size up to which a small heap grows between collections.
 const heapGoal = 256 << 20
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.

@@ -1,4 +1,4 @@
-// Package heapgoal limits the garbage that the collector lets a large heap accumulate. It changes
+// Package heapgoal tunes the runtime's memory, mainly the garbage that a large heap accumulates. It changes
 // the whole Go runtime, so it is for a node and for libpicket, which have their own, and not for the Go driver.
 //
 // debug.SetMemoryLimit would instead collect continuously once the live heap is above the limit.
@@ -23,8 +23,9 @@ const (
 func Follow(getGoal func(liveSize int64) int64) { startController(getGoal, defaultPercent) }
 
 // FollowFixedGoal is Follow that also collects less often than by default while the live heap is far below goal.
+// A larger heap still gets about half of goal for its garbage.
 func FollowFixedGoal(goal int64) {
-	startController(func(int64) int64 { return goal }, maxFixedPercent)
+	startController(func(liveSize int64) int64 { return max(goal, liveSize+goal*5/8) }, maxFixedPercent)
 }
 
 func startController(getGoal func(liveSize int64) int64, maxPercent int64) {
