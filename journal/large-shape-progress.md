@@ -30,6 +30,56 @@ Medians, with the ranges in parentheses.
 
 A storage core takes 5,400 commits/s instead of 4,000. That is 1.37 times, and the target is 3. The whole command, with its load and verification, took 300 s instead of 284, for an unknown reason.
 
+## Where the CPU time goes
+
+`perf record -a -g -e cpu-clock` ran beside the same shape at `e93131ad`, on an idle 32-core Xeon VM. That machine is faster: 29,800 commits/s at 104 µs. Each column is one run, in µs per commit.
+
+| Cause | Closed loop | Of that, in system calls | 50 commits/s each | In system calls |
+|---|---|---|---|---|
+| Misses: lookup, deltas, checksum, encoding | 15.2 | 0.4 | 33 | 1 |
+| Misses: submission to the disk | 7.6 | 7.0 | 21 | 19 |
+| Misses: encryption and send after a disk read | 7.1 | 4.4 | 22 | 15 |
+| Pollers: decryption, decoding, checks | 13.0 | 0 | 52 | 0 |
+| Pollers: wait, receive, other sends | 14.5 | 11.0 | 79 | 58 |
+| Commit log: records | 6.2 | 0.3 | 35 | 3 |
+| Commit log: flushes | 6.6 | 5.9 | 56 | 50 |
+| Folds: merges; files; write-back | 4.4; 7.8; 1.6 | 3.9 | 21 | 6 |
+| Checkpoints' batches | 10.3 | 3.7 | 14 | 4 |
+| Scheduler; stack growth | 6.2; 1.2 | 1.8 | 13; 2 | 3 |
+| Collector; monitor thread | 1.1; 0.1 | 0.1 | 3; 2 | 1 |
+| Scrubbing; timers and the rest | 0.6; 0.3 | 0.2 | 7; 3 | 3 |
+| Total | 104 | 39 | 362 | 165 |
+
+The target is 0.46 of this version's cost, or 47 µs here. System calls and `crypto/tls` alone take 47, for 0.85 packets, 1.1 disk reads and 0.29 flushes.
+So no change to the node's own code meets it. It needs fewer misses, as with the client's disk cache, or larger batches, which add latency and which 120 nodes would not get.
+
+The rest is flat: no function of Picket has more than 2.3%. The same code takes two to five times as long at the low rate, which suggests cold caches and TLBs after each wake-up. The VM has no counters that could show it.
+
+## Changes after that profile
+
+Unless a row says otherwise, the versions ran once, at the same time, on the same four cores of a loaded machine. The client's CPU time serves as a control.
+The *small shape* is `large --databases 10 --memory-budget-mib 15 --write-buffer-mib 1 --rate 160`.
+
+| Change | Storage CPU per commit, µs |
+|---|---|
+| Huge pages for the first 256 MiB of the heap. Go asks for none, and the kernel's mode was `madvise` | 293 to 268 in the small shape, with a prototype; the client 337 to 326. A node of the `server` shape has about 18 MB more resident |
+| A point read skips a run page's records without decoding them | 2.3 to 0.85 for a page, in `BenchmarkFindRecordInPage` |
+| A plain map of shards, prefetched cache sets, two allocations less for a read, and one growth of a new goroutine's stack | Not measured alone. These items are 4% of the profile |
+| A checkpoint starts at a volume's whole share of the memtables' memory, instead of three quarters | Not measured alone. By arithmetic, a quarter fewer batches. A takeover reads a third more log, and the memtables absorb a quarter less of a stall |
+| All of these, in `server --journal-mode wal --rate 0` on tmpfs | 25.1 in 0.2.1, 24.4 at `e93131ad`, and 20.7; the client 60, 62 and 59 |
+| A node's heap always gets about 128 MiB for garbage. With a full write buffer it had 50 | Not measured alone |
+
+That run on tmpfs did not show the 10% by which `e93131ad` is worse than 0.2.1 on an idle machine. Between the two profiles, the monitor thread fell from 5.4% to 2.0%, the scheduler rose from 2.5% to 4.0%,
+and the check of each request's history added 0.7%.
+
+| Rejected | Result |
+|---|---|
+| Profile-guided optimization | 297 to 295 µs in the small shape, for 175 s more CPU time in a first build |
+| Skipping records without branches | 1.85 µs for a page. Each load then waits for the previous one, whereas the branches are predictable |
+| Huge pages for the program's code | The kernel refused `MADV_COLLAPSE` for the file |
+
+Not built: one request for all of a checkpoint's batches to one node. It would replace 24 requests by 5 here, but by hardly fewer on 120 nodes.
+
 ## Wrong guesses
 
 - The plan expected asynchronous direct reads to bring a miss from 75 µs to 23. They saved 8 to 13%. The 23 needs a poller that never sleeps, and five nodes at this rate sleep between packets.
@@ -37,6 +87,6 @@ A storage core takes 5,400 commits/s instead of 4,000. That is 1.37 times, and t
 
 ## Open
 
-- A profile of the whole shape on an idle machine, which shows where the remaining 184 µs go.
+- The cause of the cached shapes' 10% against 0.2.1.
 - The p99 at 50 commits/s is close to that of the closed loop, so it hardly depends on the load. Its cause is not traced.
 - The disk cache, the run of 30 minutes, and a database of 15 GB.
