@@ -9,6 +9,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The agent's transport](agent-transport.md)
 - [Assumptions about SQLite, the kernel and etcd](assumptions.md)
 - [Block passes: how to find the changes, and how to lay out the bucket](backup.md)
+- [The backup's log: how owners find the service, and how a restore stays exact](log-backup.md)
 - [Baseline](baseline.md)
 - [One tool for every load shape](benchmark-shapes.md)
 - [Checkpoint interval against takeover time](checkpoint-interval.md)

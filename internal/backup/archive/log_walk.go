@@ -41,8 +41,9 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 		return err
 	}
 	for _, damaged := range damagedObjects {
-		if damaged.firstTime <= s.maxTime && damaged.lastTime >= s.getMinNextTime() {
-			return fmt.Errorf("%w; it may have commits from %s on", damaged.err, FormatTime(time.UnixMicro(damaged.firstTime)))
+		isAfterDeletion := !s.DeletionTime.IsZero() && damaged.firstTime > s.DeletionTime.UnixMicro()
+		if !isAfterDeletion && damaged.firstTime <= s.maxTime && damaged.lastTime >= s.getMinNextTime() {
+			return fmt.Errorf("%w; it may have commits from %s on, so set --at to an earlier time", damaged.err, FormatTime(time.UnixMicro(damaged.firstTime)))
 		}
 	}
 	// A prune deletes a point before the log that follows it.
