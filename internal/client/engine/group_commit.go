@@ -134,7 +134,7 @@ func (d *Database) collectBlocks(writes []queuedWrite, previousSize, size int64)
 	return blocks, nil
 }
 
-func (f *file) mayGroup() bool { return f.claims.MayGroup.Load() != 0 }
+func (f *file) mayGroup() bool { return f.state.UsesGroupCommit && f.claims.MayPassLock.Load() != 0 }
 
 // tryGroupQueue is tryGroupCommit for a transaction in a rollback mode. Its writes are still in the queue unless it is large or has truncated the file.
 func (f *file) tryGroupQueue() (isGrouped bool, err error) {
@@ -169,22 +169,6 @@ func (h *walHandle) tryGroupFrames(size int64) (isGrouped bool, err error) {
 		h.state.Snapshot = snapshot
 	}
 	return isGrouped, err
-}
-
-// releaseWriteLock discards the writes of f, and lets the next writer start before SQLite has asked for that.
-// In a rollback mode it releases the shared lock too, which would block that writer's commit.
-func (f *file) releaseWriteLock() {
-	d := f.database
-	if f.dropQueue(); f.wal != nil {
-		f.wal.discardFrames()
-	} else {
-		f.claims.Level.Store(engineabi.SQLiteLockNone)
-		d.locks.Readers.RemoveHolder(f.state.Holder)
-	}
-	d.connections.mutex.Lock()
-	defer d.connections.mutex.Unlock()
-	f.clearLockWordsLocked()
-	f.passLockLocked()
 }
 
 // awaitPendingCommits returns nil once all that the holder of the write lock can have read is durable.

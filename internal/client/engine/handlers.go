@@ -166,7 +166,7 @@ func confirmRollbackCommit(f *file, _ Call) error {
 	if isGrouped, err := f.tryGroupQueue(); isGrouped {
 		return f.discardOnError(err)
 	}
-	return f.commit()
+	return f.finishSerialCommit(f.commit())
 }
 
 func writeWAL(f *file, c Call) error {

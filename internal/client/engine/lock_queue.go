@@ -36,7 +36,7 @@ type lockQueue struct {
 // lockWaiter is a connection's wait for a lock, which spans the calls of the busy handler for one statement.
 type lockWaiter struct {
 	holder uint32
-	// mayGroup is Claims.MayGroup. Without it, a writer also waits for the pending commits.
+	// mayGroup is the result of file.mayGroup. Without it, a writer also waits for the pending commits.
 	mayGroup bool
 	// level is SQLiteLockShared, SQLiteLockReserved for the write lock of either journal mode, or SQLiteLockExclusive.
 	level                            int32
@@ -112,6 +112,30 @@ func (f *file) passLockLocked() {
 		f.waiter.wakeTime = time.Time{} // Its next wait is a new arrival.
 	}
 	f.database.grantLocksLocked(&f.waiter)
+}
+
+// releaseWriteLock discards the writes of f, and lets the next writer start before SQLite has asked for that.
+// In a rollback mode it releases the shared lock too, which would block that writer's commit.
+func (f *file) releaseWriteLock() {
+	d := f.database
+	if f.dropQueue(); f.wal != nil {
+		f.wal.discardFrames()
+	} else {
+		f.claims.Level.Store(engineabi.SQLiteLockNone)
+		d.locks.Readers.RemoveHolder(f.state.Holder)
+	}
+	d.connections.mutex.Lock()
+	defer d.connections.mutex.Unlock()
+	f.clearLockWordsLocked()
+	f.passLockLocked()
+}
+
+// finishSerialCommit returns err, the result of a commit. Releasing the lock here saves the next writer two wake-ups.
+func (f *file) finishSerialCommit(err error) error {
+	if err == nil && f.claims.MayPassLock.Load() != 0 {
+		f.releaseWriteLock()
+	}
+	return err
 }
 
 func (d *Database) expireGrants() {

@@ -43,8 +43,7 @@ func (h *walHandle) getNextSnapshot(size int64) engineabi.Snapshot {
 
 // commit makes the frames durable, with a database of size bytes, and then visible to the other connections.
 func (h *walHandle) commit(size int64) error {
-	d := h.database
-	if err := cmp.Or(d.GetFailure(), h.checkWriter()); err != nil {
+	if err := cmp.Or(h.database.GetFailure(), h.checkWriter()); err != nil {
 		return err
 	}
 	if isGrouped, err := h.tryGroupFrames(size); isGrouped {
@@ -53,6 +52,11 @@ func (h *walHandle) commit(size int64) error {
 	if err := h.file.awaitPendingCommits(false); err != nil {
 		return err
 	}
+	return h.file.finishSerialCommit(h.commitSerially(size))
+}
+
+func (h *walHandle) commitSerially(size int64) error {
+	d := h.database
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
 	// A sole connection saves no versions. Otherwise its VACUUM would download and spill the whole database.

@@ -98,8 +98,9 @@ type Claims struct {
 	RefusedLevel atomic.Int32
 	// HeldLevel, modulo HolderUnit, is at least the connection's level in the LockTable. The rest of it rises before each attempt to take a lock.
 	HeldLevel atomic.Uint32
-	// MayGroup is not 0 if the transaction starts after the pending commits, and its own commit may be pending.
-	MayGroup atomic.Uint64
+	// MayPassLock is not 0 if the engine may release the write lock within the commit's call.
+	// With UsesGroupCommit, the transaction then starts after the pending commits, and its own commit may be pending.
+	MayPassLock atomic.Uint64
 	// Token is a random number for a worker's connection. Any other value shows that the worker has overwritten this memory.
 	Token atomic.Uint64
 }

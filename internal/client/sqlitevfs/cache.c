@@ -134,7 +134,7 @@ int64_t picket_get_committed_size(const picket_file *file) {
 
 // See awaitVisibility in the engine.
 static bool may_read_pending_page(const picket_file *file, int64_t offset) {
-    return (file->state->claims.may_group && offset <= CHANGE_COUNTER_OFFSET) ||
+    return (picket_may_group(file) && offset <= CHANGE_COUNTER_OFFSET) ||
            (file->wal != NULL ? file->wal->held_slots >> WRITE_SLOT & 1
                               : file->requested_level > ABI_LOCK_SHARED);
 }

@@ -60,21 +60,23 @@ static int choose_mode(picket_file *file, const other_writers *others, bool has_
 // Returns a commit mode. may_allocate says that SQLite can run out of memory after the commit
 // frame.
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate) {
-    picket_update_grouping(file, true);
+    picket_update_lock_passing(file, true);
     other_writers others = inspect_other_writers(file);
     // A WAL is not told whether there is a super-journal.
     return choose_mode(file, &others, others.journal_count > 1 && picket_has_foreign_main(file),
                        may_allocate);
 }
 
-// Precedes a transaction, and again its commit. In a rollback mode a pending commit gives up the
-// shared lock, which a second statement would still need.
-void picket_update_grouping(picket_file *file, bool is_commit) {
-    if (file->state->uses_group_commit && file->connection != NULL) {
-        STORE(file->state->claims.may_group,
-              !file->is_exclusive && picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL &&
-                  !(is_commit && file->wal == NULL && picket_has_second_statement(file)));
-    }
+// Precedes a transaction, and again its commit. In a rollback mode the engine would also release
+// the shared lock, which a second statement still needs.
+void picket_update_lock_passing(picket_file *file, bool is_commit) {
+    bool has_gain =
+        file->state->uses_group_commit || (is_commit && LOAD(file->shared->queue.length) != 0);
+    __atomic_store_n(&file->state->claims.may_pass_lock,
+                     has_gain && file->connection != NULL && !file->is_exclusive &&
+                         picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL &&
+                         !(is_commit && file->wal == NULL && picket_has_second_statement(file)),
+                     __ATOMIC_RELEASE);
 }
 
 // A failed group changes the status before it ends the pending commits.
@@ -164,9 +166,9 @@ int picket_confirm_commit(picket_file *file) {
                    ? CALL_FILE(file, OP_CONFIRM_WAL_COMMIT, .argument = has_partial_frame)
                    : ABI_OK;
     }
-    picket_update_grouping(file, true);
+    picket_update_lock_passing(file, true);
     int code = has_commit ? CALL_FILE(file, OP_CONFIRM_COMMIT) : ABI_OK;
-    if (file->state->uses_group_commit && LOAD(file->state->claims.level) == ABI_LOCK_NONE) {
+    if (file->state->claims.may_pass_lock && LOAD(file->state->claims.level) == ABI_LOCK_NONE) {
         picket_set_held_level(file, file->requested_level = ABI_LOCK_NONE);
     }
     picket_trim_queue(file);

@@ -116,7 +116,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 1302087830,
+    AGENT_VERSION = 1205262328,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -233,7 +233,7 @@ typedef struct {
     int32_t level;
     int32_t refused_level;
     uint32_t held_level;
-    uint64_t may_group;
+    uint64_t may_pass_lock;
     uint64_t token;
 } picket_claims;
 _Static_assert(sizeof(picket_claims) == 40, "expected the size in Go");

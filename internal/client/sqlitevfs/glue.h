@@ -230,7 +230,7 @@ int picket_read_through_cache(picket_file *file, char *data, int size, int64_t o
 
 // commit.c
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
-void picket_update_grouping(picket_file *file, bool is_commit);
+void picket_update_lock_passing(picket_file *file, bool is_commit);
 void picket_defer_commit(picket_file *file);
 int picket_sync_transaction(picket_file *file, bool has_super_journal);
 int picket_check_synced(abi_file *database);
@@ -395,6 +395,10 @@ int picket_get_temporary_path(picket_vfs *vfs, char **path);
 static inline bool picket_is_current(const picket_file *file) {
     return LOAD(file->shared->status) == file->state->generation &&
            LOAD(*file->session_status) >= SESSION_DRAINING;
+}
+
+static inline bool picket_may_group(const picket_file *file) {
+    return file->state->uses_group_commit && file->state->claims.may_pass_lock;
 }
 
 static inline bool picket_has_pending_commits(const picket_file *file) {

@@ -19,7 +19,7 @@ int picket_start_transaction(picket_file *file) {
     if (code != ABI_OK || (code = picket_restore_session(file)) != ABI_OK) {
         return code;
     }
-    picket_update_grouping(file, false);
+    picket_update_lock_passing(file, false);
     if (!file->is_reader && picket_has_lease(file)) {
         return ABI_OK;
     }

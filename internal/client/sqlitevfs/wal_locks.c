@@ -69,7 +69,7 @@ static int begin_read(picket_file *file) {
     int code = picket_start_transaction(file);
     if (code == ABI_OK) {
         uint32_t backfill_count;
-        bool has_changed = claim_head(file, file->state->claims.may_group, &backfill_count);
+        bool has_changed = claim_head(file, picket_may_group(file), &backfill_count);
         uint32_t frame_count = file->state->snapshot.frame_count;
         STORE(file->state->claims.read_mark,
               backfill_count == frame_count ? MAIN_FILE_MARK : (int32_t)frame_count);
