@@ -56,6 +56,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Transactions larger than a record](large-transactions.md)
 - [Load: importing straight into the shards](load.md)
 - [The lock queue](lock-queue.md)
+- [Group commit](group-commit.md)
 - [Log format and recovery](log-recovery.md)
 - [Log compaction and the full disk](log-space.md)
 - [An extensible cluster map](map-format.md)

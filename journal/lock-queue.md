@@ -30,6 +30,21 @@ The empty page cache was a wrong suspect. A model that tested the queue measured
 The first version counted a waiter as a running request, and so stopped the [spinning of hand-offs](handoff.md). Leaving both of the queue's calls out of that spinning made no measurable difference.
 In the test above, the writer now changes 398 or 399 times, and the reader sees 226 to 397 states.
 
+## Passing the lock within the commit
+
+A contended commit took four wake-ups from its quorum to the next writer: the committer's thread, the engine for `OpPassLock`, the waiter's goroutine, and its thread.
+The commit's call now releases the lock itself, as for [group commit](group-commit.md), which saves the first two. Commits/s of `fleet run pool --rate 0`, in three alternating runs on four cores at a load average of about 40:
+
+| | 0.2.1 | Queue | Lock passed within the commit |
+|---|---|---|---|
+| tmpfs, DELETE | 11,640, 9,480, 8,040 | 4,550, 3,900, 4,160 | 5,100, 4,050, 4,630 |
+| tmpfs, WAL | 11,370, 8,700, 8,400 | 5,290, 3,860, 4,240 | 6,540, 4,100, 5,040 |
+| Disk, DELETE | 1,020, 1,010, 2,540 | 590, 1,610, 2,240 | 1,500, 1,770, 2,490 |
+| Disk, WAL | 990, 1,340, 2,500 | 670, 1,610, 2,420 | 1,790, 1,830, 2,680 |
+
+Other work loaded the disk, most in the first two runs. On tmpfs the gap remains: 0.2.1 let one spinning thread commit, with 1 to 2 context switches each time, and taking turns costs 8 to 11.
+Letting a committer overtake the waiters for a millisecond would close it. That was not built, because each grant that a waiter then loses uses up one of the busy handler's calls, and so ends `busy_timeout` early.
+
 ## What failed
 
 The first queue starved every connection that does not sleep in this VFS, because the lock was never free. A model that tested it found three kinds. Commits in 3 s beside busy writers:

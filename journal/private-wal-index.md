@@ -37,7 +37,7 @@ The volume has the last durable commit. `pagestore.Versions` has layers of repla
 first later layer that has it, and otherwise from the volume. A layer that no snapshot needs is merged into the one before it, so a long reader costs one version of each changed block.
 The glue reads the block cache unless the block's class has changed since its snapshot.
 
-The other two uses are designed, and not built:
+Two other uses were designed with it. [Group commit](group-commit.md) has since been built, with some changes:
 
 - **Group commit** adds layers on the other side of the volume, with new content. It needs a second head, the last pending commit. The holder of the write lock claims that one, and all others the durable one.
   A submitted transaction raises its classes and adds a pending layer. A snapshot above the durable head searches the pending layers from its own number down, and the glue compares classes with the lower of the two numbers.

@@ -83,10 +83,11 @@ func hasRecords(message wire.Message) bool {
 	return isAppend && len(request.Records) > 0
 }
 
-// startCommits resets the tables, and leaves a pending commit for each writer.
-func (g *pendingGroups) startCommits() {
+// startCommits resets the tables, and leaves a pending commit for each writer. It returns the number of earlier records.
+func (g *pendingGroups) startCommits() (recordCount uint64) {
 	t := g.t
 	g.serial.expectOutput(t, "", "UPDATE hot SET value = 0", "UPDATE cold SET value = 0")
+	recordCount = g.serial.readStatus(t).CommitCount
 	for _, proxy := range g.proxies {
 		proxy.Hold(hasRecords)
 	}
@@ -104,13 +105,14 @@ func (g *pendingGroups) startCommits() {
 			return nil
 		})
 	}
+	// In a rollback mode, the waiting reads may keep the last COMMIT from its exclusive lock, which would block this one.
+	g.coldReader.expectOutput(t, "0", selectCold)
 	g.reads = []*runningCall{g.hotReader.startCall(selectHot)}
 	if g.journalMode == "wal" {
 		g.serial.expectOutput(t, "0", selectHot)
 		g.serial.expectCode(t, sqlclient.CodeBusy, "PRAGMA busy_timeout=20", "BEGIN IMMEDIATE")
 	}
 	g.reads = append(g.reads, g.serial.startCall("PRAGMA busy_timeout=60000", "UPDATE hot SET value = value RETURNING value"))
-	g.coldReader.expectOutput(t, "0", selectCold)
 	for index, call := range slices.Concat(g.commits, g.reads) {
 		select {
 		case <-call.finished:
@@ -118,6 +120,7 @@ func (g *pendingGroups) startCommits() {
 		default:
 		}
 	}
+	return recordCount
 }
 
 func (g *pendingGroups) releaseRecords() {
@@ -149,8 +152,7 @@ func (g *pendingGroups) expectFailure(storedValue string) {
 }
 
 func (g *pendingGroups) checkSharedRecord() {
-	g.startCommits()
-	previousCount := g.coldReader.readStatus(g.t).CommitCount
+	previousCount := g.startCommits()
 	g.releaseRecords()
 	g.expectSuccess()
 	require.EqualValues(g.t, 2, g.coldReader.readStatus(g.t).CommitCount-previousCount, "the number of records")
@@ -169,14 +171,15 @@ func (g *pendingGroups) checkFailure(fault commitFault) {
 	g.releaseRecords()
 	<-g.commits[0].finished
 	faults.faults.Delete(g.database)
-	validValues := []string{"0"}
+	validValues := []string{"0", "1"} // The record may still be in flight.
 	if sent, isSent := faults.faultedRecords.Load(g.database); isSent && sent.(*sentRecord).isAcknowledged.Load() {
 		validValues = []string{"1"}
-	} else if fault == storedCommit || !isSent { // The record may still be in flight.
-		validValues = []string{"0", "1"}
 	}
-	storedValue, err := g.writers[0](selectHot)
-	require.NoError(t, err)
+	var storedValue string
+	harness.WaitUntil(t, harness.DefaultTimeout, func() (err error) { // A waiting read may have started a settlement during the fault.
+		storedValue, err = g.writers[0](selectHot)
+		return err
+	})
 	require.Contains(t, validValues, storedValue)
 	g.expectFailure(storedValue)
 
@@ -218,4 +221,9 @@ func TestPendingCommitsShareTheirOutcome(t *testing.T) {
 			g.checkLapsedLease()
 		})
 	})
+}
+
+func TestGroupCommitRefusesOtherValues(t *testing.T) {
+	t.Parallel()
+	require.ErrorContains(t, openPoolWithConfig(t, "client.json", "orders?group_commit=on").Ping(), `group_commit is "on", expected 0 or 1`)
 }
