@@ -15,7 +15,7 @@ import (
 const (
 	// The share is the mean number of pages in progress beside commits; see journal/rebuilds.md.
 	// minShare lets a rebuild end on a machine where any repair raises the latency.
-	minShare     = 1.0 / 8
+	minShare     = 1.0 / 16
 	initialShare = 1.0 / 4
 	maxShare     = workersPerQueue
 	// Each comparison multiplies the share by one of these.
