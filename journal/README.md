@@ -20,6 +20,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Fewer round trips for cold reads](client-reads.md)
 - [The structure of the client](client-structure.md)
 - [Cloned owners and stopped clocks](cloned-owners.md)
+- [Four questions for separate machines](cluster-questions.md)
 - [Tests against real processes](cluster-tests.md)
 - [Commit latency and CPU](commit-latency.md)
 - [Cache misses of a commit in the client](commit-prefetch.md)

@@ -39,7 +39,13 @@ An idle 32-core VM ran 66 databases of 50 MB at 9,900 commits/s, with an absence
 | 3 | 19.0 | 16.6 | 2.8 s | 157, 12, 13 | 9-15 |
 
 No block was copied. The likely cause of the peak is that the node verified at full speed until it got commits, on the disk that all five share.
-It now [watches its neighbors](rebuilds.md#the-rate). That change has not run on an idle machine.
+It now [watches its neighbors](rebuilds.md#the-rate).
+
+The peak remains. In two later runs on idle VMs, the node voted after 2.7 and 3.5 s. The first had a p99 of 59 ms for one second. The second had 738 and 122 ms in its first two intervals of 2 s, and then 13.
+In that second run, at 8,600 commits/s and a healthy p99 of 9.8 ms, a kill gave 11.9 ms and a pause 10.6, and their slowest commits took 32 and 20 ms.
+
+Wrong guess: the 256 MiB that a new process inspects without a throttle. On a busy machine the peak was as high without them. It fell into the first 0.4 s, in which the node read 180 MB.
+That suggests the replay of its logs, which is meant to use the whole disk. A run with separate disks would confirm it.
 
 ## The restart
 

@@ -140,6 +140,10 @@ The paced prefetch is due at about the same time, and I did not separate the two
 
 ## 1,000 nodes
 
+With `-scaling-nodes 120` the following test failed on the clients' probes after a lost node. That was its own fault: no log had moved yet, so it killed a node that the smaller cluster's processes might not use.
+Each affected process makes one search of 45 probes, at either size. The test now moves a log first.
+With `-scaling-nodes 120 -scaling-groups 32` it fails on `ListShards` during the load, 60 and then 224 per node. The likely reason is that a node of either cluster shares a group with nearly every other.
+
 `TestTrafficPerNodeIsIndependentOfTheClusterSize` runs a load, a restart, a lost node, a takeover of everything and an idle minute, and counts requests and bytes by type. Going from 250 nodes with 1,000 databases to
 1,000 with 4,000 would raise a cost of nodes times databases fourfold per node. No request count rose by more than 1.4x. The only larger rise in bytes is the map that a new process reads, from 22 to 92 KB.
 

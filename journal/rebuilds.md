@@ -15,7 +15,8 @@ Two standbys are too few choices to avoid that. The planner now ranks all nodes 
 | 120 or 1,000 nodes | 1 | 36 minutes |
 | 120 nodes in three zones | 3 | 108 minutes |
 
-The targets of 30 and 90 minutes need 145 MB/s, since groups are indivisible.
+The targets of 30 and 90 minutes need 145 MB/s, since groups are indivisible. Only the feedback limits the rate, so a disk with room reaches that.
+With 4,680 groups, 117 roles would divide evenly and meet both. That fits only a cluster of exactly 120 nodes, so the default stays.
 
 A flag in the map for an empty disk was the other option. It would miss a lost shard directory, and would need a rule for its end. Instead a node reports the groups of which it lacks most.
 The refill doubles the bytes that move, so a node that lacks less than 128 MiB copies them itself. Two rules keep the node's own share from being late: it stops copying the groups that it has handed over, and the refill waits.
@@ -44,4 +45,55 @@ The command of [the absence](absent-nodes.md#measurements) with `--fault wipe` g
 | Final, 1,200 commits/s | 101, 140, 119, 99, 114 | 17.8 s | 19, 78 |
 | The same | 105, 153, 76, 131, 109 | 19.2 s | 57, 149 |
 
-These runs show the distribution. They miss both 120 MB/s and 1.5 times the p99, even at the lowest share, but that machine had no capacity to spare. A rebuild on an idle machine, and the loss of a rack, are not measured.
+These runs show the distribution. They miss both 120 MB/s and 1.5 times the p99, even at the lowest share, but that machine had no capacity to spare.
+
+## The disk requests of a copy
+
+An idle 32-core VM wrote 1.9 GB/s and read 2.5 GB/s with `dd`. Its one disk can so copy 1.08 GB/s, and half of that is 108 MB/s for each of five nodes. The runs below use this command, with one run for each row:
+
+```sh
+fleet run large --databases 66 --rows 230000 --memory-budget-mib 51 --write-buffer-mib 2.5 --rate 170 --warmup 0s --duration 24s --fault wipe
+```
+
+| Share, in a patched build | I/O | MB/s per node until three copies | p99 healthy and in the phase of the wipe, ms |
+|---|---|---|---|
+| Feedback, which stayed at 1/8 | Buffered, a flush for each 256 KiB | 9 | 20, 25 |
+| Feedback | Direct, the same flushes | 26 | 15, 56 |
+| 1/2 | The same | 27 | 16, 50 |
+| 1 | Buffered, a flush for each 1 MiB | 66 | 19, 960 |
+| 1 | Direct, the same flushes | 82, and 102 at the peak | 22, 470 |
+
+The copy path comes near its target, but this load leaves the shared disk no room: one healthy phase even fell behind the 11,200 commits/s. Storing took 10 to 13 ms per MB in parts, and 4 to 10 in whole pages.
+The second row showed two faults of the feedback. Its first baseline was 6 ms instead of 2.2, since it had the failure's own delays. Later, nodes with little work raised their unused share to 7.5. The share now rises only after two windows, and only if half of it is used.
+
+Wrong guess: that the flushes of a copy are what delays transactions. A script ran five loops of 4 KiB writes with a flush and five of 4 KiB reads, and changed a background load of 200 MB/s every 250 ms:
+
+| Background load | p99 of a flushed write, ms | p99 of a read, ms |
+|---|---|---|
+| None | 0.64 | 0.25 |
+| Reads of 1 MiB | 1.06 | 0.64 |
+| **Reads of 128 KiB** | 1.07 | 0.37 |
+| Buffered writes, a flush for each 256 KiB, as before | 1.29 | 0.58 |
+| Direct writes of 1 MiB, each flushed | 1.65 | 0.98 |
+| Direct writes of 256 KiB, a flush for each 8 MiB | 1.18 | 0.48 |
+| **Direct writes of 128 KiB, a flush for each 1 MiB** | 1.02 | 0.39 |
+
+A second run, while other work loaded the disk, showed the same order for the reads and no gain for the flushed writes.
+
+| All three changes together | Before | After |
+|---|---|---|
+| Busy machine, 2,000 commits/s, 0.9 GB lost: seconds until three copies | 14.0, over 16, over 16 | 7.9, 7.7, 11.9 |
+| Idle VM, 6,600 commits/s, phases of 14 s: MB/s per node; p99 healthy and during | 10; 16, 25 | 31; 9, 28 |
+| The same at 11,200 commits/s | 19; 30, 50 | 23; 38, 142 |
+
+That VM's disk varied by a factor of two between runs, so these pairs prove little. In the second row one stall of 100 ms sets the 28 ms, and the other intervals had 9 to 17.
+The third row is worse than before. The lowest share has since been halved, to 1/16, which is not measured. Both 120 MB/s and 1.5 times the p99 remain missed on a shared disk. [Separate disks](cluster-questions.md) must decide.
+
+## Racks
+
+One run of `fleet loopback large` had ten nodes, ten processes and 40 databases of 43 MB at 50 commits/s each, on four cores of a busy machine. No commit failed, and all databases were verified.
+
+| Event | Result |
+|---|---|
+| A tenth of the processes dies, and the loaded others take over | All four databases committed again after 9.2 s. The others' p99 was 10 ms, and 11 in a later healthy period |
+| A storage rack of one node is lost, with `--lost-timeout 15s` | Three copies after 22.5 s. The p99 rose 1.10 times, at 11 MB/s per node. The copy ended within the 6 s before the share can rise |

@@ -1,0 +1,27 @@
+# Four questions for separate machines
+
+On one machine all nodes share a disk, which [limits both the load and a rebuild](rebuilds.md#the-disk-requests-of-a-copy). These questions are open. The sizes are estimates, from about 105 µs of storage CPU and 150 µs of client CPU for each uncached commit.
+[The manual](../docs/scale.md#running-it) has the commands. Start each plan with a phase without a fault, in which the databases open.
+
+| Question | Smallest cluster | Flags of `fleet machine` | Phase |
+|---|---|---|---|
+| 1. Does a node carry 133,000 commits/s with databases of 1 GB? If not, what limits it? | 5 storage and 12 application machines of 8 cores | `large --databases 1596 --processes 12 --rows 4600000` | `--rate 0 --warmup 150s --duration 60s` |
+| 2. Do throughput and rebuild rate per node stay within 10% from 10 to 30 nodes? | 10 storage and 10 application machines of 4 cores, then 30 and 30 | `large`, with 133 databases for each process | The same, then at 70% of that rate `--warmup 30s --duration 120s --node-fault lose --node-rack 9` |
+| 3. Do pools with group commit hold 400 commits/s through the loss of a zone, at 2 to 4 ms between zones? | 6 storage and 2 application machines of 4 cores, in three zones | `pool --databases 20 --processes 2 --group-commit` | `--warmup 30s --duration 60s --recovery 60s --node-fault external --nodes 2,5` |
+| 4. Do power losses of many nodes under load lose nothing? | That of question 1 or 3 | As there | `--duration 60s --node-fault external --nodes 1,2,3` |
+
+1. The peak needs about 14 cores, and 1 TB on each node. Smaller machines give only the rate per core. With small disks, lower `--rows` and `--memory-budget-mib` in proportion.
+   Plans ignore `--write-buffer-mib` and `--page-cache-percent`. Set `write_buffer_mib` and `read_cache_mib` in the nodes' files, and limit their memory, or data that fits it gives the cached case.
+2. Pass `-- --lost-timeout 15s` to `fleet init`, and the smaller cluster's rate to `fleet report --baseline-rate`. The share of repair needs 13 s to reach its maximum, so a short rebuild understates the rate.
+   Give each remaining node the same bytes to copy at both sizes. A phase with `--node-fault kill --recovery 20s` also shows whether the [peak after a restart](absent-nodes.md#measurements) comes from the shared disk.
+3. Use `fleet init --zones 3`, with the monitors on the first three hosts. Cut the zone off in the network, because `--node-fault kill` leaves its monitor running. Pools cannot be combined with `--app-fault`.
+4. A power loss also ends `fleet machine`, which cannot resume. Run `sync` after the set-up, which saves its copy of the configuration in a directory below `--data`.
+   Afterwards start `picket node` and `picket monitor` with the files there. `fleet report` then fails for those machines' missing phases, but still prints the number of verified databases.
+
+## Rehearsals with processes
+
+| For question | Run | Outcome |
+|---|---|---|
+| 2 | [Ten nodes and a lost rack](rebuilds.md#racks) | The report lacked the rebuild's rate, and now has it |
+| 3 | Six nodes in three zones, pools of 8, without group commit or delay | Plans lacked zones and pools. Three databases now kept 400 commits/s each while a zone's nodes were down, and were verified |
+| 4 | `SIGKILL` for three of five storage machines, with two of three monitors, and a start by hand after 3 s | No commit failed, and 20 of 20 databases were verified |
