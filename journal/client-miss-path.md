@@ -82,6 +82,8 @@ Open question: a miss creates no task of the event loop, so one thread makes all
 A variant whose `FinishFetch` starts a job for the wake-up took 52 and 60 µs against 60 and 63 on the same four loaded cores, with more context switches. That decides nothing, so it is not kept.
 None of these changes has been timed by itself on an idle machine.
 
+In a profile of point queries, the page lists of the read-ahead took 11.7% of the client's time, all on the dispatcher. Decoding an interior page in one loop, and skipping the lists whose range excludes the block, left 6.4%.
+
 ## The default size
 
 | Option | Verdict |
