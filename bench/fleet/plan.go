@@ -59,7 +59,7 @@ func (e *event) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&e.AppRack, "app-rack", 0, "`index` of a consecutive tenth of the processes")
 	flags.IntVar(&e.AppBudgetMiB, "app-budget-mib", 0, "memory_budget_mib of --app-rack for the whole run; a large one permits the largest backlogs")
 	flags.BoolVar(&e.HasLoadedSuccessors, "loaded-successors", false, "spread the databases over the other processes, instead of starting new ones")
-	flags.StringVar(&e.Tenant, "tenant", "", "import, vacuum or scan a further database of --large-rows, on the machine of process 0")
+	flags.StringVar(&e.Tenant, "tenant", "", "import, vacuum or scan a further database of --large-rows in process 0, or repeat a query of all its rows, an index build or a write of 1 MB")
 }
 
 func describeEventFlags() string {
@@ -209,8 +209,8 @@ func (f *planFlags) validateLastPhase(p *plan) error {
 		{Flag: "app-fault", Value: e.AppFault, Expected: "pause or kill", IsValid: slices.Contains([]string{"", faultPause, faultKill}, e.AppFault)},
 		{Flag: "app-rack", Value: e.AppRack, Expected: "a rack with a process", IsValid: e.AppFault == "" || failingCount > 0},
 		{Flag: "loaded-successors", Value: true, Expected: "a process outside the failed racks", IsValid: p.listOwners(len(p.Phases)) != nil},
-		{Flag: "tenant", Value: e.Tenant, Expected: "import, or after that vacuum or scan", IsValid: e.Tenant == "" ||
-			slices.Contains([]string{tenantImport, tenantVacuum, tenantScan}, e.Tenant) && p.hasImport()},
+		{Flag: "tenant", Value: e.Tenant, Expected: "import, or after that vacuum, scan, query, index or write", IsValid: e.Tenant == "" ||
+			(slices.Contains([]string{tenantImport, tenantVacuum, tenantScan}, e.Tenant) || tenantLoopScripts[e.Tenant] != "") && p.hasImport()},
 		// The verification allows one unknown commit for each owner, and a failed pool can leave several.
 		{Flag: "connections", Value: last.Load.ConnectionCount, Expected: "1 with --app-fault", IsValid: last.Load.ConnectionCount <= 1 || e.AppFault == ""},
 		{Flag: "reference", Value: true, Expected: "--reference-program, and no other event",

@@ -128,7 +128,7 @@ func (e *evaluation) compareLatency(measure string, records []*machineRecord, ma
 
 // addRatio applies maxRatio to the latency, not to the service time.
 func (e *evaluation) addRatio(measure string, baseline, measured summary, maxRatio float64) {
-	formatRatio := func(from, to float64) string { return fmt.Sprintf("%.2fx (%.0f to %.0f)", to/from, from, to) }
+	formatRatio := func(from, to float64) string { return fmt.Sprintf("%.2fx (%.1f to %.1f)", to/from, from, to) }
 	e.addFigure(measure, "%s, service %s", formatRatio(baseline.P99Milliseconds, measured.P99Milliseconds), formatRatio(baseline.ServiceP99Milliseconds, measured.ServiceP99Milliseconds))
 	if maxRatio > 0 {
 		e.setTarget(measured.CommitCount > 0 && measured.P99Milliseconds <= maxRatio*baseline.P99Milliseconds, "%gx", maxRatio)
