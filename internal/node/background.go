@@ -5,6 +5,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/admission"
 	"github.com/pumice-fleetworks/picket/internal/platform/heapgoal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -73,6 +74,13 @@ func (c *call) replyInBackground(handle func() (wire.Message, error)) {
 type backgroundCall struct {
 	*call
 	handle func() (wire.Message, error)
+}
+
+func (c backgroundCall) GetDatabaseName() string {
+	if request, hasRoute := c.request.(interface{ GetRoute() *wire.Route }); hasRoute {
+		return placement.GetDatabaseName(request.GetRoute().Name)
+	}
+	return ""
 }
 
 func (c backgroundCall) RunTask() {

@@ -37,6 +37,8 @@ func (p Priority) getConcurrency() int {
 
 // Task is a request that can wait.
 type Task interface {
+	// GetDatabaseName returns the name under which the task takes turns with others.
+	GetDatabaseName() string
 	// IsAbandoned reports whether the caller is known to have given up.
 	IsAbandoned() bool
 	// Exactly one of RunTask and DropTask is called.
@@ -46,7 +48,17 @@ type Task interface {
 
 type waitingTask struct {
 	Task
+	flow        flow
 	arrivalTime time.Time
+	// round is the priority's round at arrivalTime, plus the unfinished tasks that the flow had then. isFirst says that it had none.
+	round   int
+	isFirst bool
+}
+
+// flow identifies the tasks of one database with one priority.
+type flow struct {
+	priority     Priority
+	databaseName string
 }
 
 // Queue admits tasks. It is safe for concurrent use.
@@ -60,23 +72,39 @@ type Queue struct {
 	runningCounts [priorityCount]int
 	// waiting holds the tasks of each priority, oldest first.
 	waiting [priorityCount][]waitingTask
+	// rounds has the highest round that each priority has started.
+	rounds           [priorityCount]int
+	unfinishedCounts map[flow]int
 }
 
 // SubmitTask does not block.
 func (q *Queue) SubmitTask(priority Priority, task Task) {
+	key := flow{priority, task.GetDatabaseName()}
 	q.mutex.Lock()
-	q.waiting[priority] = append(q.waiting[priority], waitingTask{task, time.Now()})
+	if q.unfinishedCounts == nil {
+		q.unfinishedCounts = map[flow]int{}
+	}
+	earlierCount := q.unfinishedCounts[key]
+	q.unfinishedCounts[key]++
+	q.waiting[priority] = append(q.waiting[priority], waitingTask{task, key, time.Now(), q.rounds[priority] + earlierCount, earlierCount == 0})
 	q.dispatchAndUnlock()
 }
 
-func (q *Queue) finishTask(priority Priority) {
+func (q *Queue) finishTask(key flow) {
 	q.mutex.Lock()
-	q.runningCounts[priority]--
+	q.runningCounts[key.priority]--
+	q.countFinishedTaskLocked(key)
 	q.dispatchAndUnlock()
+}
+
+func (q *Queue) countFinishedTaskLocked(key flow) {
+	if q.unfinishedCounts[key]--; q.unfinishedCounts[key] == 0 {
+		delete(q.unfinishedCounts, key)
+	}
 }
 
 func (q *Queue) dispatchAndUnlock() {
-	var dropped []Task
+	var dropped []waitingTask
 	divisor := 1
 	for priority := range priorityCount {
 		if priority == CatchUp && q.runningCounts[Recovery] > 0 {
@@ -95,24 +123,40 @@ func (q *Queue) dispatchAndUnlock() {
 			divisor = yieldDivisor
 		}
 	}
+	for _, task := range dropped {
+		q.countFinishedTaskLocked(task.flow)
+	}
 	q.mutex.Unlock()
 	for _, task := range dropped {
 		task.DropTask()
 	}
 }
 
-// takeNextLocked returns the oldest task, or the newest once the oldest has used half of MaxWait.
-// A long queue that is served in order finishes every task just after its caller has given up.
-func (q *Queue) takeNextLocked(priority Priority) Task {
-	if waiting := q.waiting[priority]; time.Since(waiting[0].arrivalTime) >= q.MaxWait/2 {
-		return q.removeTaskLocked(priority, len(waiting)-1)
+// takeNextLocked returns the oldest task of the lowest round, so that databases take turns. Once a task has used half of MaxWait, it
+// returns the newest, preferably the first of a flow: a long queue that is served in order finishes every task just after its caller has given up.
+func (q *Queue) takeNextLocked(priority Priority) waitingTask {
+	waiting, next := q.waiting[priority], 0
+	if time.Since(waiting[0].arrivalTime) >= q.MaxWait/2 {
+		next = len(waiting) - 1
+		for index := next; index >= 0 && !waiting[next].isFirst; index-- {
+			if waiting[index].isFirst && time.Since(waiting[index].arrivalTime) < q.MaxWait/2 {
+				next = index
+			}
+		}
+	} else {
+		for index := 1; index < len(waiting) && waiting[next].round > q.rounds[priority]; index++ {
+			if waiting[index].round < waiting[next].round {
+				next = index
+			}
+		}
 	}
-	return q.removeTaskLocked(priority, 0)
+	q.rounds[priority] = max(q.rounds[priority], waiting[next].round)
+	return q.removeTaskLocked(priority, next)
 }
 
-func (q *Queue) removeTaskLocked(priority Priority, index int) Task {
+func (q *Queue) removeTaskLocked(priority Priority, index int) waitingTask {
 	waiting := q.waiting[priority]
-	task := waiting[index].Task
+	task := waiting[index]
 	if index == 0 && len(waiting) > 1 {
 		// slices.Delete would move all other elements.
 		waiting[0], q.waiting[priority] = waitingTask{}, waiting[1:]
@@ -122,9 +166,9 @@ func (q *Queue) removeTaskLocked(priority Priority, index int) Task {
 	return task
 }
 
-func (q *Queue) startTaskLocked(priority Priority, task Task) (isStarted bool) {
+func (q *Queue) startTaskLocked(priority Priority, task waitingTask) (isStarted bool) {
 	isStarted = q.StartGoroutine(func() {
-		defer q.finishTask(priority)
+		defer q.finishTask(task.flow)
 		task.RunTask()
 	})
 	if isStarted {

@@ -13,13 +13,15 @@ const maxWait = 4 * time.Second
 
 // sleepTask counts the outcomes of all of its submissions.
 type sleepTask struct {
+	databaseName               string
 	duration                   time.Duration
 	isAbandoned                atomic.Bool
 	startedCount, droppedCount atomic.Int64
 }
 
-func (s *sleepTask) IsAbandoned() bool { return s.isAbandoned.Load() }
-func (s *sleepTask) DropTask()         { s.droppedCount.Add(1) }
+func (s *sleepTask) GetDatabaseName() string { return s.databaseName }
+func (s *sleepTask) IsAbandoned() bool       { return s.isAbandoned.Load() }
+func (s *sleepTask) DropTask()               { s.droppedCount.Add(1) }
 
 func (s *sleepTask) RunTask() {
 	s.startedCount.Add(1)
@@ -88,6 +90,23 @@ func TestLongQueueServesNewestTaskFirst(t *testing.T) {
 			time.Sleep(delay)
 			older.requireCounts(t, expectedOlderCount, 0)
 			newer.requireCounts(t, 1-expectedOlderCount, 0)
+		})
+	}
+}
+
+func TestDatabasesTakeTurns(t *testing.T) {
+	for _, backlogAge := range []time.Duration{0, maxWait / 2} {
+		runWithQueue(t, func(t *testing.T, queue *Queue) {
+			submitTasks(queue, Read, 10*Read.getConcurrency(), time.Second)
+			time.Sleep(backlogAge + time.Millisecond)
+			other := &sleepTask{databaseName: "other"}
+			queue.SubmitTask(Read, other)
+			submitTasks(queue, Read, 10*Read.getConcurrency(), time.Second)
+			time.Sleep(time.Second)
+			other.requireCounts(t, 1, 0)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			require.Empty(t, queue.unfinishedCounts)
 		})
 	}
 }
