@@ -70,6 +70,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Disks that go back in time](old-disks.md)
 - [Opens and imports that reported success for data that went elsewhere](open-destination.md)
 - [Making overload end](overload.md)
+- [Limits and runaway tenants](tenant-limits.md)
 - [Placement and member changes](placement.md)
 - [A private WAL index for each connection](private-wal-index.md)
 - [Review of the purge, the erasure and the watermark](purge-and-watermark-review.md)
