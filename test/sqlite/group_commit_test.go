@@ -183,9 +183,9 @@ func (g *pendingGroups) checkFailure(fault commitFault) {
 	require.Contains(t, validValues, storedValue)
 	g.expectFailure(storedValue)
 
-	// The change counter gets the value that coldReader has seen in a discarded commit.
+	// The change counter and the page count get the values that coldReader has seen in a discarded commit.
 	discardedCount := changingWriterCount - slices.Index([]string{"0", "1"}, storedValue)
-	g.writers[0].expectOutput(t, "", slices.Repeat([]string{incrementCold}, discardedCount)...)
+	g.writers[0].expectOutput(t, "", slices.Repeat([]string{"BEGIN", incrementCold, insertItems("item", 2, 5000), "COMMIT"}, discardedCount)...)
 	for _, connection := range append([]executor{g.coldReader, g.hotReader, g.serial}, g.writers...) {
 		connection.expectOutput(t, fmt.Sprint(storedValue, "|", discardedCount), "SELECT * FROM hot, cold")
 		connection.expectOutput(t, "ok", "PRAGMA integrity_check")
