@@ -48,6 +48,38 @@ These single runs of 1.2 s chose the design. The machine's speed drifted by a th
 The last row is the pure callback design, and makes the serial section that the old path did not have.
 In the Go driver a poller that waits in the kernel saved no context switch, so there it stays in the scheduler. The agent has no coroutines yet.
 
+## Result
+
+An idle 32-core EPYC VM ran three alternating rounds of 1.2 to 2 s, against the same nodes. Its host delayed the first and third rounds of the shapes with a disk.
+*After* also has the change of the index search below. The large shape had 66 databases of 12,000 rows on tmpfs, and a budget of 16 MiB.
+
+| | Before | After | No second dispatcher wakes during a pass | Twelve frames in each round trip |
+|---|---|---|---|---|
+| `server` at 25/s: client CPU, µs | 355, 370, 354 | **281, 280, 271** | 282, 277, 263 | 308, 304, 288 |
+| p99, ms | 2.9, 2.7, 2.4 | 2.6, 2.3, 2.4 | 2.5, 2.5, 2.1 | 2.2, 2.3, 2.1 |
+| Storage CPU | 303, 286, 293 | 293, 295, 285 | 301, 285, 278 | 326, 315, 302 |
+| `server-400`: p99 | 189, 22, 30 | 23, 55, 22 | 30, 42, 17 | 35, 36, 13 |
+| Client CPU | 129, 129, 132 | **139, 141, 135** | 144, 134, 135 | 149, 150, 152 |
+| `server`: 1,000 commits/s | 59, 60, 58 | 57, 62, 62 | 60, 58, 66 | 59, 61, 65 |
+| p99 | 4.4, 4.3, 4.5 | **4.1, 3.8, 3.7** | 3.9, 3.9, 3.5 | 3.8, 3.9, 3.4 |
+| Client CPU | 126, 116, 123 | **135, 132, 131** | 133, 132, 126 | 142, 137, 138 |
+| `slice-50`: p99 | 19, 8.3, 12 | 11, 8.5, 13 | 8.5, 13, 10 | |
+| `slice`: 1,000 commits/s | 132, 161, 138 | 157, 147, 139 | 161, 156, 144 | |
+| Client CPU | 147, 134, 140 | 140, 152, 151 | 138, 145, 146 | |
+| `tmpfs-400`: p50 | 1.26, 1.23, 1.11 | 1.20, 1.17, 1.05 | 1.16, 1.19, 1.02 | |
+| p99 | 6.2, 4.8, 4.2 | 4.8, 4.0, 3.7 | 6.0, 4.8, 3.2 | |
+| `tmpfs`: 1,000 commits/s | 92, 94, 114 | 98, 105, 118 | 90, 90, 118 | |
+| Large: 1,000 commits/s | 37, 36, 36 | 36, 42, 42 | 33, 32, 37 | |
+| Client CPU | 249, 249, 258 | 274, 257, 258 | 265, 268, 257 | |
+| Large at 50/s: client CPU | 487, 470, 476 | **458, 435, 449** | 466, 430, 416 | |
+| Storage CPU | 342, 324, 330 | 357, 336, 354 | 366, 343, 326 | |
+
+**No target is met.** A quiet process saves a fifth of its CPU time. A busy one has a p99 that is about a seventh lower, but spends 3 to 8% more CPU time, with up to 0.3 more context switches for each commit.
+I kept it for the latency, and because it loses no throughput, unlike the loop. The third column loses the gains in throughput, and the fourth costs the nodes up to 8%.
+
+My wrong guess was that the waits for the Go scheduler, two fifths of a busy commit, would go away. The work behind them needs several threads, and each of those must still be woken.
+Other values of `coroutinesPerRunner` and `DISPATCHER_COUNT` have not been compared on an idle machine.
+
 ## What remains
 
 At 6,650 commits/s the Go scheduler is now 4% of the client's samples. SQLite, the glue and the generator have 39%, the three sends 18%, and the poller 14%. Comparing and installing have 12%.
