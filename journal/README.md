@@ -85,6 +85,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Nodes that return, and copies of busy shards](returning-nodes.md)
 - [The space of a large rewrite](rewrite-space.md)
 - [A commit's path through a node](node-commit-path.md)
+- [The slowest 1% of commits](commit-tail.md)
 - [A node's read path](node-read-path.md)
 - [The large shape after the new read path, folds and cache](large-shape-progress.md)
 - [Run files](run-files.md)

@@ -145,3 +145,22 @@ func TestCopyDividesAPageIntoDiskRequestsThatShareAFlush(t *testing.T) {
 	require.EqualValues(t, 1, counts[memdisk.OperationSync].Load(), "flushes of the shard file")
 	require.NoError(t, history.VerifyCurrent(r.Store))
 }
+
+func TestScrubbingDividesAWindowIntoDiskRequests(t *testing.T) {
+	t.Parallel()
+	const requestsPerWindow = 8
+	history := shardtest.NewHistory(testKey, testLayout, 1)
+	r := openReplica(t, memdisk.New(memdisk.Options{}), shardstore.Options{Layout: testLayout, SegmentSize: 1 << 20})
+	history.Commit(504)
+	require.NoError(t, history.WriteParts(r.Store, history.CreateBatch(0, 252)...))
+	var readCount atomic.Int64
+	r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+		if operation.Kind == memdisk.OperationRead {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	_, _, err := r.VerifyBlocks(testKey, 0)
+	require.NoError(t, err)
+	require.InDelta(t, requestsPerWindow+2, readCount.Load(), 1, "reads of the blocks, the table and the header")
+}
