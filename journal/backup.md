@@ -64,7 +64,7 @@ The table extrapolates that to 40,000 busy databases of 25 GB on 120 nodes, at 4
 | CPU of the comparison | 1.4 s on the nodes, 1.6 s in the service | Half a core for each node, and 64 cores of services |
 | Changed blocks, if each of 50 to 400 commits/s changes another one | 0.2 to 1.6 GB | 8 to 64 GB/s, in 600 to 4,000 uploads/s, and as much again for new bases |
 
-So the changed blocks cost 4 to 33 times the comparison, unless the changes are clustered. Passes at this pace miss the target of 200 uploads/s. A cheaper comparison would not help; the log must make passes rare.
+So the changed blocks cost 4 to 33 times the comparison, unless the changes are clustered. Passes at this pace miss the target of 200 uploads/s. A cheaper comparison would not help; the [log](log-backup.md) makes passes rare.
 
 On five nodes with tmpfs, 16 databases of 22 MiB each committed 200 times a second for 15 s, alternately without and with a service:
 

@@ -151,7 +151,9 @@ func TestNewClusterIsRestoredFromS3(t *testing.T) {
 	lost.runBackup("prune", "--retain", "0s")
 	require.Len(t, lost.runBackup("list", "orders"), 1)
 	require.Len(t, lost.runBackup("verify"), 4)
-	expected, expectedSnapshot := lost.hashDatabase("orders"), lost.hashDatabase("orders", "--snapshot", "first")
+	lost.startService().waitForMetric("passes", func(count float64) bool { return count >= 4 })
+	lost.executeAndClose("orders", insertRows(10))
+	expected, expectedSnapshot := lost.waitUntilRestorable(), lost.hashDatabase("orders", "--snapshot", "first")
 	lost.Stop()
 
 	replacement.expectError("another cluster", "create")
