@@ -45,12 +45,25 @@ func (s *site) waitUntilRestorable() string {
 	return expected
 }
 
+func (s *site) waitForAnnouncements() (services []wire.BackupService) {
+	for _, node := range s.ListNodes() {
+		harness.WaitUntil(s.t, harness.DefaultTimeout, func() error {
+			if services = harness.Fetch[*wire.BackupServiceList](node, &wire.ListBackupServices{}).Services; len(services) == 0 {
+				return errors.New("a node lists no service")
+			}
+			return nil
+		})
+	}
+	return services
+}
+
 func TestLogOfEachKindOfOwnerOutlastsTheCluster(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.executeAndClose("orders", createTable, insertRows(50))
 	running := s.startService()
 	running.waitForMetric("passes", func(count float64) bool { return count > 0 })
+	s.waitForAnnouncements()
 	expectedHashes := map[time.Time]string{}
 	for _, startOwner := range []func() *harness.Client{
 		func() *harness.Client { return s.StartClient(harness.Driver, "orders") },
@@ -86,14 +99,8 @@ func TestServiceRefusesARevokedCertificate(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.MustRunPicket("cluster", "add-client", "--dir", s.Directory, "shop", "--prefix", "shop/")
-	s.startService().waitForMetric("healthy", func(isHealthy float64) bool { return isHealthy == 1 })
-	var services []wire.BackupService
-	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-		if services = harness.Fetch[*wire.BackupServiceList](s.GetNode(0), &wire.ListBackupServices{}).Services; len(services) == 0 {
-			return errors.New("node 0 lists no service")
-		}
-		return nil
-	})
+	s.startService()
+	services := s.waitForAnnouncements()
 	// The revocation renews the original files.
 	shop, err := config.LoadClient(filepath.Join(s.Directory, "shop.json"))
 	require.NoError(t, err)

@@ -22,7 +22,8 @@ import (
 const (
 	// maxQueuedSize bounds the bytes in all queues, and again those in all destinations.
 	maxQueuedSize = 32 << 20
-	listTimeout   = 250 * time.Millisecond
+	// refreshTimeout bounds the delay of the records by a request for services that are already known.
+	refreshTimeout = 250 * time.Millisecond
 )
 
 // Forwarder holds what the queues of one process share. Without a backup service it has no goroutine and sends nothing.
@@ -101,12 +102,12 @@ func (f *Forwarder) runDispatcher() {
 	}
 }
 
-// updateDestinations keeps the known services for a while if the node fails or has none, as after its restart.
+// updateDestinations keeps the known services if the node fails, and for a while if it has none, as after its restart.
 func (f *Forwarder) updateDestinations() {
-	services := f.fetchServices()
+	services, err := f.fetchServices()
 	if len(services) > 0 {
 		f.listTime = time.Now()
-	} else if f.client.BackupNode.Store(0); time.Since(f.listTime) < wire.AnnouncementLifetime {
+	} else if f.client.BackupNode.Store(0); err != nil || time.Since(f.listTime) < wire.AnnouncementLifetime {
 		return
 	}
 	previous := f.destinations
@@ -126,18 +127,22 @@ func (f *Forwarder) updateDestinations() {
 	f.hasServices.Store(len(f.destinations) > 0)
 }
 
-func (f *Forwarder) fetchServices() []wire.BackupService {
+func (f *Forwarder) fetchServices() ([]wire.BackupService, error) {
 	node, view := placement.NodeID(f.client.BackupNode.Load()), f.client.GetView()
 	if node == 0 || int(node) > len(view.Nodes) {
-		return nil
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(f.client.GetContext(), listTimeout)
+	timeout := transport.CallTimeout
+	if len(f.destinations) > 0 {
+		timeout = refreshTimeout
+	}
+	ctx, cancel := context.WithTimeout(f.client.GetContext(), timeout)
 	defer cancel()
 	list, err := transport.Fetch[*wire.BackupServiceList](ctx, f.client.Network, view.GetEndpoint(node), transport.ClassControl, &wire.ListBackupServices{})
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return list.Services
+	return list.Services, nil
 }
 
 // dispatchBatches gives the records of queue to the member of each group that has the highest rank.

@@ -23,18 +23,20 @@ type fakeNetwork struct {
 	mutex        sync.Mutex
 	services     []wire.BackupService
 	requestCount int
+	listDelay    time.Duration
 	// lsns is indexed by the address of the service, a space, and the name.
 	lsns map[string][]uint64
 }
 
 func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	var delay time.Duration
 	n.mutex.Lock()
 	reply := &wire.Reply{HasBackupService: len(n.services) > 0}
 	switch n.requestCount++; request := request.(type) {
 	case *wire.GetMap:
 		reply.Body = &wire.MapUpdate{Update: n.clusterMap.CreateUpdate(0)}
 	case *wire.ListBackupServices:
-		reply.Body = &wire.BackupServiceList{Services: slices.Clone(n.services)}
+		reply.Body, delay = &wire.BackupServiceList{Services: slices.Clone(n.services)}, n.listDelay
 	case *wire.ForwardRecords:
 		for _, log := range request.Logs {
 			for _, record := range log.Records {
@@ -45,7 +47,9 @@ func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass
 	if n.mutex.Unlock(); endpoint.Address == "full" {
 		reply.Status = wire.StatusOverloaded
 	}
-	if endpoint.Address != "paused" {
+	if delay > 0 {
+		time.AfterFunc(delay, func() { completion.Complete(reply, nil) })
+	} else if endpoint.Address != "paused" {
 		completion.Complete(reply, nil)
 	}
 }
@@ -137,6 +141,18 @@ func TestPausedServiceCostsBoundedMemoryAndNoOtherServicesRecords(t *testing.T) 
 			queue.AwaitFlush(t.Context())
 		}
 		require.Equal(t, flushTimeout, time.Since(startTime))
+	})
+}
+
+func TestSlowNodeCausesNoGap(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		network.listDelay = time.Second
+		queue := f.NewQueue("orders")
+		for lsn := range uint64(2) {
+			addRecord(queue, lsn, 10)
+			advanceClock(time.Minute)
+		}
+		require.Equal(t, []uint64{0, 1}, network.lsns["first orders"])
 	})
 }
 
