@@ -66,10 +66,21 @@ The *small shape* is `large --databases 10 --memory-budget-mib 15 --write-buffer
 | A point read skips a run page's records without decoding them | 2.3 to 0.85 for a page, in `BenchmarkFindRecordInPage` |
 | A plain map of shards, prefetched cache sets, two allocations less for a read, and one growth of a new goroutine's stack | Not measured alone. These items are 4% of the profile |
 | A checkpoint starts at a volume's whole share of the memtables' memory, instead of three quarters | Not measured alone. By arithmetic, a quarter fewer batches. A takeover reads a third more log, and the memtables absorb a quarter less of a stall |
-| All of these, in `server --journal-mode wal --rate 0` on tmpfs | 25.1 in 0.2.1, 24.4 at `e93131ad`, and 20.7; the client 60, 62 and 59 |
+| All of these, with other changes of that hour, in `server --journal-mode wal --rate 0` on tmpfs | 25.1 in 0.2.1, 24.4 at `e93131ad`, and 20.7; the client 60, 62 and 59 |
 | A node's heap always gets about 128 MiB for garbage. With a full write buffer it had 50 | Not measured alone |
 
-That run on tmpfs did not show the 10% by which `e93131ad` is worse than 0.2.1 on an idle machine. Between the two profiles, the monitor thread fell from 5.4% to 2.0%, the scheduler rose from 2.5% to 4.0%,
+An idle 32-core EPYC VM then ran `e56e2894` alternately with and without the first four rows. The large shape had 230,000 rows, and its phases lasted only 9 and 6 s, after 14 s.
+One run exceeded the benchmark's timeout, and the host was busy in the first pair.
+
+| Storage CPU, µs (p99, ms) | Before | After |
+|---|---|---|
+| Large, closed loop | 175, 169 (7.4, 6.5) | 161, 142, 150 (7.1, 5.1, 5.6) |
+| Large, 50 commits/s each | 464, 460 (5.1, 4.3) | 467, 432, 464 (4.7, 4.8, 5.4) |
+| `server` on tmpfs | 36.0, 27.1, 27.7 (3.5, 2.7, 2.6) | 28.6, 28.3, 24.9 (2.9, 2.5, 2.6) |
+
+The closed loop gains 13%, and writes 3,550 bytes per commit instead of 3,670. The other rows are within their noise, so the loaded machine overstated the gain on tmpfs.
+
+The loaded runs on tmpfs did not show the 10% by which `e93131ad` is worse than 0.2.1 on an idle machine. Between the two profiles, the monitor thread fell from 5.4% to 2.0%, the scheduler rose from 2.5% to 4.0%,
 and the check of each request's history added 0.7%.
 
 | Rejected | Result |
