@@ -21,11 +21,25 @@ A settlement suspends the lease, which would fail concurrent reads. They wait fo
 Without limits, the owner and each member test the length of one slice for each commit. That cost was not timed.
 The table has its own version, because the settings travel with every update of the map.
 
+### Deletes at the limit
+
+The goal was that every delete works. It does not hold for a vacuumed database of 7.8 MB under a limit of 1 MiB, in either journal mode:
+
+| Statement | Result |
+|---|---|
+| 100 deletes of one row, with index keys of 8 to 900 bytes | One refused. A longer key can replace a divider and split its page |
+| A delete of 100 rows, or of all rows, from an FTS5 table | Refused. FTS5 writes its delete markers to new segments |
+| A delete of half of an ordinary table, `DROP TABLE`, `VACUUM` | Work |
+
+Neither the VFS nor a node can tell a delete from an insert, so inserts would use up any reserve above the limit.
+Allowing growth to a commit that lengthens the freelist would not help the scattered deletes, which free no page.
+
 ## The rate
 
 The owner keeps the token bucket. A node cannot delay one record without delaying the other databases of its frame.
 A commit waits before it sends, and the bucket starts empty: with a debt or a full bucket, a program that reopens for each request would have no limit.
 Each chunk waits before it takes one of the process's upload slots. Commits of 1 and 5 MB at a limit of 2 MB/s took 3.09 s in the shell.
+An exit used to wait for such a commit, because the release of the lease needs the commit's mutex. It now cancels the wait, which precedes the record, so nothing is stored.
 
 ## The others' latency
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -48,4 +49,39 @@ func TestSizeLimit(t *testing.T) {
 	expectPicketError(t, cluster, `no limit has the prefix "tenant/"`, "limit", "delete", "tenant/")
 	expectPicketError(t, cluster, "expected a positive size", "limit", "set", "tenant/", "--max-size", "0")
 	expectPicketError(t, cluster, "control character", "limit", "set", "a\n", "--max-size", "1")
+}
+
+// exitScript exits while a daemon thread commits 2.5 MB.
+const exitScript = `
+import sqlite3, sys, threading, time
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+connection = sqlite3.connect("file:throttled?vfs=picket", uri=True, isolation_level=None, check_same_thread=False)
+threading.Thread(target=connection.execute, args=["INSERT INTO item VALUES (randomblob(2500000))"], daemon=True).start()
+time.sleep(0.5)
+`
+
+func TestOperationsAtLimits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+
+	// An exit cancels a commit that would wait 250 s for its write rate, and releases the lease.
+	cluster.MustRunPicket("limit", "set", "throttled", "--max-write-rate", "10KB")
+	client := cluster.StartClient(harness.Extension, "throttled?lock_timeout=0s")
+	client.MustExecute("CREATE TABLE item(content)")
+	client.MustClose()
+	output, err := cluster.NewCommand(harness.RequirePython(t), "-c", exitScript, harness.BuildExtension(t)).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	client.ExpectOutput("SELECT count(*) FROM item", "0")
+
+	client = cluster.StartClient(harness.Extension, "full")
+	client.MustExecute("CREATE VIRTUAL TABLE document USING fts5(body)",
+		"WITH RECURSIVE series(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM series LIMIT 2000) INSERT INTO document SELECT hex(id * 7919) || hex(zeroblob(40)) FROM series", "VACUUM")
+	cluster.MustRunPicket("limit", "set", "full", "--max-size", "64KiB")
+	if _, err = client.Execute("DELETE FROM document WHERE rowid % 10 = 0"); err != nil {
+		require.Equal(t, engineabi.SQLiteFull, sqlclient.GetCode(err), err)
+	}
+	knownbug.ExpectFailure(t, "a size limit refuses a DELETE that needs a new page", err)
+	client.MustExecute("DROP TABLE document", "VACUUM", "CREATE TABLE item(content)")
 }

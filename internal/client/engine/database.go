@@ -150,6 +150,7 @@ func (d *Database) closeVolume() (err error) {
 		if d.openError != nil {
 			return
 		}
+		d.volume.CancelDelayedWrites()
 		d.commitMutex.Lock()
 		defer d.commitMutex.Unlock()
 		if closeError := d.volume.Close(context.Background()); errors.Is(d.GetFailure(), errClosed) && d.unsettledCommit == nil {

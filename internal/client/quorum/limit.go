@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -49,12 +50,16 @@ func (s *Session) settleRefusedCommit(appendErr error) (position wire.Position, 
 	return position, fmt.Errorf("%s: %w", refusal.Node.GetName(), refusal.Err)
 }
 
+var errWriteCanceled = fmt.Errorf("%w: the database was closed during a wait for its write rate", ErrFailed)
+
 // writeLimiter is the token bucket of placement.Limit.MaxWriteRate. It holds one second of that
 // rate. It starts empty, so that a database gains nothing by being opened again.
 type writeLimiter struct {
 	// lock guards bucket, and is held during a wait.
 	lock   *semaphore.Weighted
 	bucket *rate.Limiter
+	// isCanceled is set by Session.CancelDelayedWrites.
+	isCanceled atomic.Bool
 }
 
 // takeTokens requires a size of at most maxWriteRate.
@@ -63,6 +68,9 @@ func (l *writeLimiter) takeTokens(ctx context.Context, maxWriteRate, size int) e
 		return err
 	}
 	defer l.lock.Release(1)
+	if l.isCanceled.Load() {
+		return errWriteCanceled
+	}
 	if l.bucket == nil || l.bucket.Burst() != maxWriteRate {
 		l.bucket = rate.NewLimiter(rate.Limit(maxWriteRate), maxWriteRate)
 		l.bucket.AllowN(time.Now(), maxWriteRate)
@@ -85,3 +93,6 @@ func (s *Session) DelayWrite(ctx context.Context, size int) (err error) {
 	}
 	return err
 }
+
+// CancelDelayedWrites ends each call of DelayWrite within a second. Later calls fail if the database has a write rate.
+func (s *Session) CancelDelayedWrites() { s.writeLimiter.isCanceled.Store(true) }

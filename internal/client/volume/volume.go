@@ -138,6 +138,13 @@ func (v *Volume) Delete(ctx context.Context) error {
 	return nil
 }
 
+// CancelDelayedWrites precedes Close. It fails a commit that waits for the write rate, which can take hours.
+func (v *Volume) CancelDelayedWrites() {
+	if owner, isOwner := v.session.(quorumSession); isOwner {
+		owner.CancelDelayedWrites()
+	}
+}
+
 // Close writes the memtable to the stripes and releases the lease. An error
 // loses no commit: the next owner recovers the memtable from the commit log.
 // An open transaction can no longer commit; the caller rolls it back.
