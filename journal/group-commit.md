@@ -43,9 +43,12 @@ All are from four cores of a VM with a load average of about 40, so only the lar
 
 Those retries follow each other without a pause, so one conflict counts several times.
 
-## Wrong guess
+## Wrong guesses
 
 That a `COMMIT` without changes needs no exclusive lock. SQLite takes it in a rollback mode, so it waits for the readers that wait for a pending page, and new readers wait for it. That made the first test fail in one of five runs.
+
+That such a `COMMIT` can always report a failed pending commit in its second phase. After an `ATTACH` within the transaction it can have a super-journal, and SQLite then ignores that phase's errors.
+It succeeded, and stored a copy of a discarded row in the attached file. The sync of the super-journal now waits for the pending commits.
 
 ## What remains
 

@@ -2,6 +2,7 @@ package sqlite_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -195,9 +196,29 @@ func (g *pendingGroups) checkFailure(fault commitFault) {
 	}
 }
 
-// checkLapsedLease lets another owner open the database before the records arrive.
+// startAttachedCommit leaves one pending commit, and the COMMIT of a transaction that has read it and then written only to local files.
+// That COMMIT has a super-journal, so SQLite ignores the errors of its second phase.
+func (g *pendingGroups) startAttachedCommit() {
+	t, first, second := g.t, g.writers[0], g.writers[1]
+	var attachStatements []string
+	for _, schema := range []string{"unchanged", "changed"} {
+		statement := fmt.Sprintf("ATTACH 'file:%s?vfs=unix' AS %s", filepath.Join(t.TempDir(), schema), schema)
+		second.expectOutput(t, "", statement, "CREATE TABLE "+schema+".copy(value)", "DETACH "+schema)
+		attachStatements = append(attachStatements, statement)
+	}
+	for _, proxy := range g.proxies {
+		proxy.Hold(hasRecords)
+	}
+	first.expectOutput(t, "", "BEGIN IMMEDIATE", incrementHot)
+	g.commits = []*runningCall{first.startCall("COMMIT")}
+	second.expectOutput(t, "1", "BEGIN IMMEDIATE", selectHot)
+	second.expectOutput(t, "", attachStatements...)
+	second.expectOutput(t, "", "DELETE FROM unchanged.copy WHERE 0", "INSERT INTO changed.copy SELECT value FROM hot")
+	g.commits = append(g.commits, second.startCall("COMMIT"))
+}
+
+// checkLapsedLease lets another owner open the database before the held records arrive.
 func (g *pendingGroups) checkLapsedLease() {
-	g.startCommits()
 	for _, proxy := range g.proxies {
 		proxy.Hold(func(wire.Message) bool { return true })
 	}
@@ -213,12 +234,19 @@ func TestPendingCommitsShareTheirOutcome(t *testing.T) {
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
 	runConcurrently(t, append([]harness.Interface{agentInterface}, interfaces...), func(t *testing.T, clientInterface harness.Interface) {
 		runConcurrently(t, journalModes, func(t *testing.T, journalMode string) {
-			g := &pendingGroups{t: t, cluster: cluster, database: fmt.Sprint(clientInterface, "-", journalMode), journalMode: journalMode}
-			g.openConnections(clientInterface)
-			g.checkSharedRecord()
-			g.checkFailure(absentCommit)
-			g.checkFailure(storedCommit)
-			g.checkLapsedLease()
+			runConcurrently(t, []string{"single", "attached"}, func(t *testing.T, scenario string) {
+				g := &pendingGroups{t: t, cluster: cluster, database: fmt.Sprint(clientInterface, "-", journalMode, "-", scenario), journalMode: journalMode}
+				g.openConnections(clientInterface)
+				if scenario == "attached" {
+					g.startAttachedCommit()
+				} else {
+					g.checkSharedRecord()
+					g.checkFailure(absentCommit)
+					g.checkFailure(storedCommit)
+					g.startCommits()
+				}
+				g.checkLapsedLease()
+			})
 		})
 	})
 }

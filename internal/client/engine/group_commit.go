@@ -193,9 +193,9 @@ func (f *file) awaitGroup(group *commitGroup) error {
 }
 
 // endProvisionalReads serves OpAwaitCommits.
-func (f *file) endProvisionalReads() error {
+func (f *file) endProvisionalReads(releasesLock bool) error {
 	if f.wal != nil && f.state.Snapshot.CommitNumber != f.database.state.CommitNumber.Load() && !f.isInterrupted() {
 		return nil // The glue is returning the write lock because the snapshot is too old.
 	}
-	return f.awaitPendingCommits(f.wal != nil)
+	return f.awaitPendingCommits(releasesLock)
 }

@@ -65,7 +65,7 @@ var handlers = [engineabi.OperationCount]handler{
 	engineabi.OpConfirmCommit:    handleFile(engineabi.SQLiteIOErrFsync, confirmRollbackCommit),
 	engineabi.OpConfirmWALCommit: handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error { return f.wal.confirmCommit(c.getFlag()) }),
 	engineabi.OpCheckSynced:      handleFile(engineabi.SQLiteIOErrFsync, func(f *file, _ Call) error { return f.checkSynced() }),
-	engineabi.OpAwaitCommits:     handleFile(engineabi.SQLiteIOErrFsync, func(f *file, _ Call) error { return f.endProvisionalReads() }),
+	engineabi.OpAwaitCommits:     handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error { return f.endProvisionalReads(c.getFlag()) }),
 	engineabi.OpRevokeCommit: handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error {
 		f.wal.revokeCommit(c.getFlag())
 		return nil

@@ -74,7 +74,7 @@ const (
 	OpConfirmCommit
 	// OpConfirmWALCommit has the Argument that the glue holds half of a frame.
 	OpConfirmWALCommit
-	// OpAwaitCommits ends a write transaction that may have read pending commits.
+	// OpAwaitCommits ends a write transaction that may have read pending commits. It has the Argument that it may release the write lock.
 	OpAwaitCommits
 	OpCheckSynced
 	// OpRevokeCommit has the Argument that the connection's WAL index has the commit.

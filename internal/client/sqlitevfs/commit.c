@@ -85,6 +85,13 @@ static bool may_have_read_pending_commits(const picket_file *file) {
            (picket_has_pending_commits(file) || !picket_is_current(file));
 }
 
+// Returns ABI_OK once all that the write transaction can have read is durable.
+int picket_await_pending_commits(picket_file *file, bool releases_lock) {
+    return may_have_read_pending_commits(file)
+               ? CALL_FILE(file, OP_AWAIT_COMMITS, .argument = releases_lock)
+               : ABI_OK;
+}
+
 void picket_defer_commit(picket_file *file) {
     file->is_deferred = true;
     file->is_rollback = false;
@@ -189,9 +196,8 @@ void picket_end_writing(picket_file *file) {
         file->vfs->sqlite.db_release_memory(*file->connection);
     }
     bool has_wal_commit = file->wal != NULL && (file->wal->has_commit || is_committing);
-    int await_code = !has_wal_commit && may_have_read_pending_commits(file)
-                         ? CALL_FILE(file, OP_AWAIT_COMMITS)
-                         : ABI_OK;
+    int await_code =
+        has_wal_commit ? ABI_OK : picket_await_pending_commits(file, file->wal != NULL);
     if ((file->state->has_failed_read || await_code != ABI_OK) && file->connection != NULL) {
         // The same holds for discarded pages, and for a statement that repeats a read. See
         // endOutage.

@@ -231,6 +231,7 @@ int picket_read_through_cache(picket_file *file, char *data, int size, int64_t o
 // commit.c
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
 void picket_update_lock_passing(picket_file *file, bool is_commit);
+int picket_await_pending_commits(picket_file *file, bool releases_lock);
 void picket_defer_commit(picket_file *file);
 int picket_sync_transaction(picket_file *file, bool has_super_journal);
 int picket_check_synced(abi_file *database);

@@ -87,6 +87,11 @@ static int sync_super_journal(abi_file *base, int flags) {
     for (picket_schema writer = {0}; picket_find_next_writer(super->member, &writer);) {
         if (writer.file != NULL) {
             picket_set_file_key(writer.file, KEY_SUPER_JOURNAL_NAME, (uintptr_t)super->name);
+            // An unchanged database has only the second phase, whose errors SQLite now ignores.
+            int code = picket_await_pending_commits(writer.file, false);
+            if (code != ABI_OK) {
+                return code;
+            }
         }
         if (!writer.is_persistent || !picket_has_changes(writer.pager) ||
             is_local_without_journal(&writer)) {
