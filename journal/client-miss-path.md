@@ -108,3 +108,6 @@ If a checkpoint trims the records in between, the reader starts a new namespace.
 
 That query now has 21 misses, and takes 23 to 24 ms instead of 34 to 46, on loopback and four shared cores.
 Wrong guess: a list costs about as much as a miss. It takes 1.1 ms, or eight misses, so fewer blocks than that are fetched again. The gain grows with the cached share of a stripe, which is 1.5% here.
+
+Wrong guess: the deadline of 30 ms bounds that request. It did not interrupt the hedge delay of 250 ms, so with a paused node 300 point queries took 295 and 797 ms.
+The hedge delay is now a third of the time until the deadline, and they take 32 to 48 ms.

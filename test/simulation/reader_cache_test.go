@@ -7,6 +7,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/simulation/history"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // openFollowerPool returns count readers in one process.
@@ -54,6 +55,29 @@ func TestReaderKeepsUnchangedBlocksAcrossACheckpoint(t *testing.T) {
 		s.requireEqual("fetched blocks", countFetchedBlocks("first"), uint64(6))
 		s.blockMessages(selectTypes("", &wire.ListChecksums{}))
 		s.requireEqual("all blocks are fetched without checksums", countFetchedBlocks("second") >= 32, true)
+	})
+}
+
+func TestReaderKeepsUnchangedBlocksIfOneReplicaDoesNotAnswer(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Layout.StripeBlockCount = 16 }, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.requireSuccess("commit", owner.fillBlocks(0, 32, 'a'))
+		reader := s.openFollowerOn(memberLetters, "")
+		s.requireRead(reader, owner.state)
+		var heldRequestCount int64
+		for _, letter := range memberLetters {
+			owner.requireCommit(21, string(letter))
+			s.requireSuccess("close", owner.closeSession())
+			owner = s.openOn(memberLetters)
+			release, matchCount := s.addFilter(simnet.Hold, selectTypes(string(letter), &wire.ListChecksums{}))
+			previousCount := reader.volume.GetStatus().FetchedBlockCount
+			s.requireRead(reader, owner.state)
+			// The commit changes block 21, and block 0, whose fetch has four blocks.
+			s.requireEqual("fetched blocks", reader.volume.GetStatus().FetchedBlockCount-previousCount, uint64(5))
+			heldRequestCount += matchCount.Load()
+			release()
+		}
+		s.requireEqual("a request was held", heldRequestCount > 0, true)
 	})
 }
 

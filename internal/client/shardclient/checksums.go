@@ -3,6 +3,7 @@ package shardclient
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
@@ -17,12 +18,15 @@ import (
 func (p *Pin) ListChecksums(ctx context.Context, read BlockRead) (checksums []uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, placement.ReplicaCount*timing.FirstAttemptTimeout)
 	defer cancel()
+	// The end of ctx does not interrupt a hedge delay, so the delays of all replicas must fit before its deadline.
+	deadline, _ := ctx.Deadline()
+	hedgeDelay := min(timing.MaxRetryDelay, time.Until(deadline)/placement.ReplicaCount)
 	request := &wire.ListChecksums{
 		Route: wire.Route{Name: p.name}, PinID: p.id,
 		FirstBlock: read.FirstBlock, BlockCount: uint64(read.BlockCount), MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
 	}
 	err = p.cluster.ReadFromAny(ctx, p.cluster.GetView(), cluster.HedgedRead{
-		Nodes: p.listReceivers(), TrafficClass: transport.ClassBulk, IsPrefetch: true, HedgeDelay: timing.MaxRetryDelay,
+		Nodes: p.listReceivers(), TrafficClass: transport.ClassBulk, IsPrefetch: true, HedgeDelay: hedgeDelay,
 		BuildRequest: func(placement.NodeID) wire.Message { return request },
 		IsSuperseded: func(fanout.Response) bool { return false },
 		Check: func(response *fanout.Response) error {
