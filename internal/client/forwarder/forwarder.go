@@ -17,11 +17,14 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
 const (
 	// maxQueuedSize bounds the bytes in all queues, and again those in all destinations.
 	maxQueuedSize = 32 << 20
+	// listNodeCount is the number of nodes that are asked for the services. A new process drops its records if all of them fail.
+	listNodeCount = 3
 	// refreshTimeout bounds the delay of the records by a request for services that are already known.
 	refreshTimeout = 250 * time.Millisecond
 )
@@ -102,7 +105,7 @@ func (f *Forwarder) runDispatcher() {
 	}
 }
 
-// updateDestinations keeps the known services if the node fails, and for a while if it has none, as after its restart.
+// updateDestinations keeps the known services if a node fails, and for a while if the nodes have none, as after their restart.
 func (f *Forwarder) updateDestinations() {
 	services, err := f.fetchServices()
 	if len(services) > 0 {
@@ -127,10 +130,17 @@ func (f *Forwarder) updateDestinations() {
 	f.hasServices.Store(len(f.destinations) > 0)
 }
 
-func (f *Forwarder) fetchServices() ([]wire.BackupService, error) {
-	node, view := placement.NodeID(f.client.BackupNode.Load()), f.client.GetView()
-	if node == 0 || int(node) > len(view.Nodes) {
+// fetchServices returns the first list that is not empty, from BackupNode or from the next nodes that are up.
+func (f *Forwarder) fetchServices() (services []wire.BackupService, _ error) {
+	firstNode, view := placement.NodeID(f.client.BackupNode.Load()), f.client.GetView()
+	if firstNode == 0 {
 		return nil, nil
+	}
+	nodes := []placement.NodeID{firstNode}
+	for offset := 0; offset < len(view.Nodes) && len(nodes) < listNodeCount; offset++ {
+		if node := &view.Nodes[(int(firstNode)+offset)%len(view.Nodes)]; node.IsUp && node.ID != firstNode {
+			nodes = append(nodes, node.ID)
+		}
 	}
 	timeout := transport.CallTimeout
 	if len(f.destinations) > 0 {
@@ -138,11 +148,18 @@ func (f *Forwarder) fetchServices() ([]wire.BackupService, error) {
 	}
 	ctx, cancel := context.WithTimeout(f.client.GetContext(), timeout)
 	defer cancel()
-	list, err := transport.Fetch[*wire.BackupServiceList](ctx, f.client.Network, view.GetEndpoint(node), transport.ClassControl, &wire.ListBackupServices{})
-	if err != nil {
-		return nil, err
+	replies := f.client.SendToNodes(view, nodes, &wire.ListBackupServices{})
+	replies.Check = func(response *fanout.Response) error {
+		list, err := wire.GetBody[*wire.BackupServiceList](&response.Reply)
+		if err == nil {
+			services = list.Services
+		}
+		return err
 	}
-	return list.Services, nil
+	if replies.AwaitCondition(ctx, func() bool { return len(services) > 0 }) {
+		return services, nil
+	}
+	return nil, replies.AwaitSuccesses(ctx, len(nodes))
 }
 
 // dispatchBatches gives the records of queue to the member of each group that has the highest rank.

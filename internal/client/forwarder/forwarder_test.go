@@ -24,6 +24,8 @@ type fakeNetwork struct {
 	services     []wire.BackupService
 	requestCount int
 	listDelay    time.Duration
+	// The node at pausedAddress never answers, and that at restartedAddress lists no service.
+	pausedAddress, restartedAddress string
 	// lsns is indexed by the address of the service, a space, and the name.
 	lsns map[string][]uint64
 }
@@ -31,12 +33,16 @@ type fakeNetwork struct {
 func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
 	var delay time.Duration
 	n.mutex.Lock()
-	reply := &wire.Reply{HasBackupService: len(n.services) > 0}
+	services, isPaused := slices.Clone(n.services), endpoint.Address == "paused" || n.pausedAddress != "" && endpoint.Address == n.pausedAddress
+	if endpoint.Address == n.restartedAddress {
+		services = nil
+	}
+	reply := &wire.Reply{HasBackupService: len(services) > 0}
 	switch n.requestCount++; request := request.(type) {
 	case *wire.GetMap:
 		reply.Body = &wire.MapUpdate{Update: n.clusterMap.CreateUpdate(0)}
 	case *wire.ListBackupServices:
-		reply.Body, delay = &wire.BackupServiceList{Services: slices.Clone(n.services)}, n.listDelay
+		reply.Body, delay = &wire.BackupServiceList{Services: services}, n.listDelay
 	case *wire.ForwardRecords:
 		for _, log := range request.Logs {
 			for _, record := range log.Records {
@@ -49,7 +55,7 @@ func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass
 	}
 	if delay > 0 {
 		time.AfterFunc(delay, func() { completion.Complete(reply, nil) })
-	} else if endpoint.Address != "paused" {
+	} else if !isPaused {
 		completion.Complete(reply, nil)
 	}
 }
@@ -64,6 +70,9 @@ func runTest(t *testing.T, services []wire.BackupService, test func(*testing.T, 
 		nodes := []placement.Node{{ID: 1, Address: "a:1"}, {ID: 2, Address: "b:1"}, {ID: 3, Address: "c:1"}}
 		clusterMap, err := placement.CreateMap(placement.Layout{GroupCount: 1, ShardCount: 1, StripeBlockCount: 1024}, 10*time.Second, nodes)
 		require.NoError(t, err)
+		for index := range clusterMap.Nodes {
+			clusterMap.Nodes[index].IsUp = true
+		}
 		network := &fakeNetwork{clusterMap: clusterMap, services: services, lsns: map[string][]uint64{}}
 		startTime := time.Now()
 		client := cluster.NewClient(cluster.Options{Network: network, Seeds: make([]transport.Endpoint, 1), Clock: func() time.Duration { return time.Since(startTime) }})
@@ -153,6 +162,21 @@ func TestSlowNodeCausesNoGap(t *testing.T) {
 			advanceClock(time.Minute)
 		}
 		require.Equal(t, []uint64{0, 1}, network.lsns["first orders"])
+	})
+}
+
+func TestFailedNodeCausesNoGap(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		queue := f.NewQueue("orders")
+		network.pausedAddress = "a:1"
+		addRecord(queue, 1, 10)
+		advanceClock(wire.ForwardInterval)
+		require.Equal(t, []uint64{1}, network.lsns["first orders"])
+		advanceClock(2 * wire.AnnouncementLifetime)
+		network.pausedAddress, network.restartedAddress = "", "a:1"
+		addRecord(queue, 2, 10)
+		advanceClock(wire.ForwardInterval)
+		require.Equal(t, []uint64{1, 2}, network.lsns["first orders"])
 	})
 }
 
