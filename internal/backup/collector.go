@@ -55,6 +55,8 @@ type bundle struct {
 	size int
 	// firstTime is that of its earliest record.
 	firstTime int64
+	// uploadErr is that of the latest attempt.
+	uploadErr error
 }
 
 func newCollector(copier *Copier, reportFailure func(error)) *collector {
@@ -176,6 +178,16 @@ func (c *collector) getStoredTime() time.Time {
 	return time.UnixMicro(storedTime)
 }
 
+// getUploadError returns the reason why the oldest unstored bundle is not in the bucket, or nil if no attempt has failed.
+func (c *collector) getUploadError() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.unstored) == 0 {
+		return nil
+	}
+	return c.unstored[0].uploadErr
+}
+
 // runUploads stores the remaining records after ctx has ended. No request may arrive from then on.
 func (c *collector) runUploads(ctx context.Context) {
 	uploadCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
@@ -208,6 +220,9 @@ func (c *collector) uploadBundle(ctx context.Context, sealed *bundle) {
 	sealed.runs = nil
 	encoded := c.archive.EncodeBundle(*c.member.Load(), runs)
 	for err := c.archive.WriteBundle(ctx, encoded); err != nil; err = c.archive.WriteBundle(ctx, encoded) {
+		c.mutex.Lock()
+		sealed.uploadErr = err
+		c.mutex.Unlock()
 		if c.reportFailure(err); clock.Sleep(ctx, bundleInterval) != nil {
 			return
 		}

@@ -115,6 +115,25 @@ func TestCollectorIsBoundedAndKeepsWhatItHasAccepted(t *testing.T) {
 	})
 }
 
+func TestServiceIsUnhealthyWhileUploadsFail(t *testing.T) {
+	t.Parallel()
+	newTestCollector(t) // The channels of the shared compressors must not belong to the bubble.
+	synctest.Test(t, func(t *testing.T) {
+		c, objects := newTestCollector(t)
+		service := &Service{collector: c}
+		objects.isFailing.Store(true)
+		go c.runUploads(t.Context())
+		require.NoError(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()))
+		time.Sleep(2 * bundleInterval)
+		_, err := service.ListSamples(t.Context())
+		require.ErrorContains(t, err, "injected failure")
+		objects.isFailing.Store(false)
+		time.Sleep(2 * bundleInterval)
+		_, err = service.ListSamples(t.Context())
+		require.NoError(t, err)
+	})
+}
+
 func TestRecordTimesDependOnlyOnTheirAge(t *testing.T) {
 	t.Parallel()
 	const now, sendTime = 1e15, 1e9

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -219,5 +220,5 @@ func (s *Service) ListSamples(context.Context) ([]metrics.Sample, error) {
 		{Name: "log_records", Value: float64(s.collector.recordCount.Load())},
 		{Name: "log_bundles", Value: float64(s.collector.bundleCount.Load())},
 		{Name: "log_refusals", Value: float64(s.collector.refusalCount.Load())},
-	}, state.roundErr
+	}, cmp.Or(state.roundErr, s.collector.getUploadError())
 }
