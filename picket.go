@@ -77,7 +77,8 @@ func (c *connector) Driver() driver.Driver { return c.driver }
 // Connect takes the lease before SQLite opens the file, so that ctx applies and the error has its cause.
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	var database *engine.Database
-	if !linked.UsesAgent(c.request.Parameters) {
+	// SQLite does not pass an empty name to the VFS, so Acquire has to refuse it.
+	if c.request.Name == "" || !linked.UsesAgent(c.request.Parameters) {
 		var err error
 		if database, err = engine.Acquire(ctx, c.request); err != nil {
 			return nil, convertOpenError(err)

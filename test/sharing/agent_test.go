@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -97,6 +98,17 @@ func TestOpenExplainsWhyNoAgentStarts(t *testing.T) {
 		require.NoError(t, os.Chmod(host.AgentDirectory, 0o770))
 		expectRefusal(host, harness.Extension, "host", fmt.Sprintf("cause: the agent's directory %q is unsafe", host.AgentDirectory))
 	}
+}
+
+func TestDriverRefusesEmptyName(t *testing.T) {
+	t.Parallel()
+	configPath := filepath.Join(t.TempDir(), "client.json")
+	require.NoError(t, os.WriteFile(configPath, []byte("{}"), 0o600)) // Without the file, the driver does not use the agent.
+	_, err := new(picket.Driver).Open("?share=host&config=" + configPath)
+	require.ErrorContains(t, err, "invalid database name")
+	var sqliteError sqlite3.Error
+	require.ErrorAs(t, err, &sqliteError)
+	require.Equal(t, sqlite3.ErrCantOpen, sqliteError.Code)
 }
 
 func TestAgentExitsWithoutWorkers(t *testing.T) {
