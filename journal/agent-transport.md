@@ -76,3 +76,6 @@ A model found the first two by running all of `test/sqlite` with an agent for ea
 
 - Group commit, and the shared cache of `mode=ro`, on [the versioned store](private-wal-index.md#one-versioned-store).
 - The agent's queue and `handoff.c` are two small implementations of one idea, with indexes and with pointers. The agent neither spins for a lone writer nor uses `Session.StartRead`.
+- The retention of 1 s after a close is the main difference that `test/sqlite` shows with `"share": "host"`: a restore, a deletion or another owner's default open directly after the close is refused. Seven such tests were repeated without the retention, and passed. A default open could wait at least that long before it fails on a live owner.
+- `awaitPendingOpen` recognises its own lease by the process ID. An agent can hold it for another configuration, and a short `lock_timeout` then waits behind a longer one.
+- `ATTACH` does not inherit `share`, as it does not inherit `config`. The glue selects the agent in `xOpen`, before SQLite names the connection. Inheritance would defer every open to `SQLITE_FCNTL_PDB`, whose result SQLite ignores.
