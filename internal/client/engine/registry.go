@@ -210,6 +210,7 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 		return nil, err
 	}
 	options := volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, SharesCache: host.IsAgent, Logger: logger, TemporaryDirectory: host.GetVariable("TMPDIR")}
+	options.HasFixedCache = !hasAddressSpace(budget + hostAddressSpace)
 	if clientConfig.CacheDirectory != "" {
 		if options.DiskCache, err = createDiskCache(clientConfig); err != nil {
 			client.Close()

@@ -17,11 +17,13 @@ func GetHeapGoal(liveSize int64) int64 {
 	return liveSize + max(processRegistry.memoryBudget.Load()/4, minGarbageSize)
 }
 
+// A cache that can grow leaves hostAddressSpace bytes of address space to the host, and three times its own.
+const hostAddressSpace = 3 << 30
+
 // fitBudget returns the MemoryBudget and MaxCacheSize of volume.Options for a configured budget, which may be 0, or
 // an error if RLIMIT_AS leaves too little for it. The runtime would abort the process when its heap cannot grow.
 func fitBudget(configuredBudget int64) (budget, maxCacheSize int64, err error) {
-	// A cache that can grow leaves hostSize bytes of address space to the host, and three times its own.
-	const overheadSize, hostSize = 192 << 20, 3 << 30
+	const overheadSize = 192 << 20
 	if budget = configuredBudget; budget == 0 {
 		budget, maxCacheSize = volume.ComputeDefaults(sysmemory.ReadStatus().TotalSize)
 	}
@@ -29,7 +31,7 @@ func fitBudget(configuredBudget int64) (budget, maxCacheSize int64, err error) {
 		return 0, 0, fmt.Errorf("less than %d MiB of address space is free: raise RLIMIT_AS (ulimit -v), or lower memory_budget_mib from %d",
 			(budget+overheadSize)>>20, budget>>20)
 	}
-	for maxCacheSize > 0 && !hasAddressSpace(budget+maxCacheSize+max(hostSize, 3*maxCacheSize)) {
+	for maxCacheSize > 0 && !hasAddressSpace(budget+maxCacheSize+max(hostAddressSpace, 3*maxCacheSize)) {
 		maxCacheSize /= 2
 	}
 	return budget, maxCacheSize, nil

@@ -33,6 +33,8 @@ type Options struct {
 	MemoryBudget int64
 	// MaxCacheSize is the number of bytes to which the cache may grow beyond its part of MemoryBudget.
 	MaxCacheSize int64
+	// HasFixedCache keeps the cache from growing at all. Its mapping would take the address space that the memtables need on the heap.
+	HasFixedCache bool
 	// SharesCache lets other processes map the cache.
 	SharesCache bool
 	// DiskCache, unless it is nil, receives the blocks that the cache evicts. Close closes it.
@@ -106,6 +108,10 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 	if options.SharesCache {
 		createCache = blockcache.NewShared
 	}
+	maxCacheSize := max(limits.MaxCacheSize, limits.getSharedSize())
+	if options.HasFixedCache {
+		maxCacheSize = limits.CacheSize
+	}
 	m := &Manager{
 		client:             client,
 		logger:             cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
@@ -113,7 +119,7 @@ func NewManager(client *quorum.Client, options Options) *Manager {
 		limits:             limits,
 		startTime:          time.Now(),
 		getCache: sync.OnceValues(func() (*blockcache.Cache, error) {
-			cache, err := createCache(limits.CacheSize, max(limits.MaxCacheSize, limits.getSharedSize()))
+			cache, err := createCache(limits.CacheSize, maxCacheSize)
 			if err == nil && options.DiskCache != nil {
 				cache.SetLowerTier(options.DiskCache)
 			}
