@@ -96,8 +96,26 @@ Not built: one request for all of a checkpoint's batches to one node. It would r
 - The plan expected asynchronous direct reads to bring a miss from 75 µs to 23. They saved 8 to 13%. The 23 needs a poller that never sleeps, and five nodes at this rate sleep between packets.
 - Overlapping a log's flushes gained 2 to 3% of the latency in a microbenchmark, for up to 40% more flushes.
 
+## The cached shapes
+
+An idle 32-core VM ran 0.2.1 and `b3e17c5a` alternately, three times each. These are medians. The host was busy in the third round.
+
+| Shape | 1,000 commits/s | Other figures |
+|---|---|---|
+| `slice` | 134 to 140 | Storage CPU 29.1 to 25.1 µs. At 50/s, p99 14.3 to 14.9 ms |
+| `server` | 38 to 69 | At 400/s, 0.2.1 falls behind, and the p99 is now 15.4 ms, or 7.6 with pools of 8 and group commit |
+| In WAL mode; with the Go driver | 56 to 72; 60 to 73 | Through the agent, `server` makes 65 |
+| On tmpfs | 123 to 132 | At 400/s, p50 0.99 to 0.90 ms, and p99 3.6 to 2.9 |
+| `cold` | 2.5 to 2.2 in the first two rounds | **A regression**, whose cause is unknown |
+| `pool` | 1.4, and 5.0 with group commit | |
+
+## One database of 70 million rows
+
+`41cb5de1` ran it for five minutes on tmpfs and a busy machine, with 8 connections and group commit. It made 2,300 commits/s, with 1.0 block reads each, and every row was verified.
+There were 2.8 records for each commit, so groups hardly formed, probably because a transaction waits for its miss while it has the write lock.
+
 ## Open
 
 - The cause of the cached shapes' 10% against 0.2.1.
 - The p99 at 50 commits/s is close to that of the closed loop, so it hardly depends on the load. Its cause is not traced.
-- The disk cache, the run of 30 minutes, and a database of 15 GB.
+- The disk cache, the run of 30 minutes, and a database of 15 GB on a real disk.
