@@ -88,4 +88,4 @@ The large shape's profile was as flat. Its only large function parsed a whole in
 After four searches without a result, a search now waits for the fourth missed row. A scan that follows point reads is so detected three misses later.
 
 Two differences from 0.2.1 are counted, in two short runs on a busy machine, and not explained. A query of `cold` reads 3.10 to 3.17 times instead of 3.02, moves 28 KB instead of 25,
-and has 0.7 to 1.0 context switches instead of 0.35; `e93131ad` has similar counts. A commit of `server` in WAL mode has 1.57 context switches instead of 1.40.
+and has 0.7 to 1.0 context switches instead of 0.35; `e93131ad` has similar counts. [Its cause](read-ahead.md#lookups-that-looked-like-a-scan) was found later. A commit of `server` in WAL mode has 1.57 context switches instead of 1.40.

@@ -32,6 +32,21 @@ the few misses between two lists counted as a dense working set, and fetched 114
 
 A tree with a small fan-out still has about one miss for each interior page.
 
+## Lookups that looked like a scan
+
+These changes made `fleet run cold` 12% slower than 0.2.1. Its table's root has 14 children, so every step among them is within the gap of 16 pages, and any four lookups in ascending order were a scan.
+The lists of leaves then inherited that scan, and requested 40 pages at a time. A log of the prefetches of 11,700 queries had 1,588 requests for the root's children, 175 for 7,331 leaves, and 42 in file order.
+Wrong guesses: the node's direct reads, and the prediction of joins.
+
+A scan's cursor keeps its parent page. So a second read of that page now restarts the count of its list, unless a scan is already running there.
+These are three alternating runs of 1.5 s on four cores, with the nodes on tmpfs. The counts are for each query.
+
+| | Block reads | Network bytes | Context switches | Queries/s |
+|---|---|---|---|---|
+| 0.2.1 | 3.02 to 3.04 | 25,020 to 25,110 | 0.43 to 0.49 | 3,750, 3,650, 3,960 |
+| Before | 3.11 to 3.15 | 27,820 to 29,910 | 0.87 to 1.03 | 3,620, 3,810, 3,970 |
+| After | 2.98 to 2.99 | 24,820 to 24,900 | 0.21 to 0.54 | 3,760, 3,980, 4,560 |
+
 ## Repeated scans
 
 Scans did not grow the cache, so that one export cannot take the machine's memory. Counting fetches by extent fails, because one scan of a scattered tree returns to each extent many times.

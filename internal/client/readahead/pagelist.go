@@ -52,6 +52,12 @@ func (r *Tracker) AddPageList(pageSize int, appendIndexes func([]uint32) []uint3
 		minIndex, maxIndex = min(minIndex, pageIndex), max(maxIndex, pageIndex)
 	}
 	list.bounds = blockset.Range{First: list.getPageBlocks(minIndex).First, End: list.getPageBlocks(maxIndex).End}
+	// A cursor keeps its parent pages, so a second read of one starts another lookup. Unrelated lookups must not add up to a scan.
+	for index := 1; index < pageListCount; index++ {
+		if older := &r.pageLists[index]; older.bounds == list.bounds && !older.isScanned() {
+			older.readCount = 0
+		}
+	}
 }
 
 func (p *pageLists) moveToFront(index int) *pageList {

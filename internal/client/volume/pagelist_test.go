@@ -82,6 +82,22 @@ func TestPointReadsInPageListDoNotReadAhead(t *testing.T) {
 	})
 }
 
+// Every step within a short list is small enough to continue a scan.
+func TestLookupsThatRereadTheirParentDoNotReadAhead(t *testing.T) {
+	runWithScatteredPages(t, blockSize, func(t *testing.T, v *Volume, pages []uint32, readPage func(uint32)) {
+		const lookupCount, childCount = 200, 14
+		random := rand.New(rand.NewPCG(2, 2))
+		for range lookupCount {
+			v.DropCache()
+			v.GetReadAhead().AddPageList(blockSize, func(indexes []uint32) []uint32 { return append(indexes, pages[:childCount]...) })
+			readPage(pages[random.IntN(childCount)])
+		}
+		if count := v.GetStatus().FetchedBlockCount; count != lookupCount {
+			t.Errorf("%d lookups fetched %d blocks", lookupCount, count)
+		}
+	})
+}
+
 func TestPageListMayExceedVolume(t *testing.T) {
 	runWithScatteredPages(t, 2*blockSize, func(t *testing.T, v *Volume, pages []uint32, readPage func(uint32)) {
 		valid := pages[:minScanReadCount]
