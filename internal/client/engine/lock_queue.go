@@ -43,33 +43,50 @@ type lockWaiter struct {
 	arrivalTime, grantTime, wakeTime time.Time
 	// unusedDelay is what grants have cut off earlier sleeps. SQLite has counted that toward busy_timeout, so the next sleep adds it.
 	unusedDelay time.Duration
-	// granted is nil unless a call is waiting.
-	granted chan struct{}
+	// sleep is nil unless a call is waiting.
+	sleep *lockSleep
 }
 
-// waitForLock replaces a sleep for delay that follows the refusal of level, or with a delay of 0 precedes a retry. It returns sooner once f can have that lock.
-// It may overlap other calls of f, even the close, because the glue only guesses for which file SQLite sleeps.
+// lockSleep is one call of the busy handler.
+type lockSleep struct {
+	deadline time.Time
+	timer    *time.Timer
+	wake     func()
+}
+
+// StartLockWait serves an engineabi.OpWaitForLock without a goroutine, which saves each grant a wake-up. If it returns false, c needs ServeCall.
+// Otherwise the transport answers SQLiteOK when wake is called, which may have happened already. wake must not block.
+func (s *Session) StartLockWait(c Call, wake func()) (isStarted bool) {
+	f := s.files.findValue(c.Handle)
+	if isStarted = f != nil; isStarted {
+		defer panics.Recover(f.database.failAfterPanic)
+		f.startSleep(c.Argument, time.Duration(c.Offset)*time.Microsecond, wake)
+	}
+	return isStarted
+}
+
+// waitForLock is the blocking form of startSleep.
 func (f *file) waitForLock(ctx context.Context, level int32, delay time.Duration) {
-	f.claims.RefusedLevel.Store(engineabi.SQLiteLockNone)
-	d, w := f.database, &f.waiter
-	granted, deadline := d.addWaiter(w, level, f.mayGroup(), delay)
+	ended := make(chan struct{})
+	sleep := f.startSleep(level, delay, func() { close(ended) })
 	select {
-	case <-granted:
+	case <-ended:
 	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-	if granted != nil {
-		d.removeWaiter(w, deadline)
+		f.database.cancelSleep(&f.waiter, sleep)
 	}
 }
 
-// addWaiter returns a nil channel if another call is waiting for w.
-func (d *Database) addWaiter(w *lockWaiter, level int32, mayGroup bool, delay time.Duration) (granted <-chan struct{}, deadline time.Time) {
+// startSleep replaces a sleep for delay that follows the refusal of level, or with a delay of 0 precedes a retry. It calls wake once: at the end of that sleep, or when f can have that lock.
+// It may overlap other calls of f, even the close, because the glue only guesses for which file SQLite sleeps.
+func (f *file) startSleep(level int32, delay time.Duration, wake func()) *lockSleep {
+	f.claims.RefusedLevel.Store(engineabi.SQLiteLockNone)
+	d, w, sleep := f.database, &f.waiter, &lockSleep{wake: wake}
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
 	queue, now := &d.lockQueue, time.Now()
-	if w.granted != nil {
-		return nil, now.Add(delay)
+	if w.sleep != nil {
+		time.AfterFunc(delay, wake)
+		return sleep
 	}
 	isArrival := delay <= firstBusyDelay || now.Sub(w.wakeTime) > maxBusyDelay
 	if delay == 0 { // A retry keeps its position until it is served, however long the application pauses.
@@ -82,22 +99,36 @@ func (d *Database) addWaiter(w *lockWaiter, level int32, mayGroup bool, delay ti
 	if level != engineabi.SQLiteLockShared || w.level != engineabi.SQLiteLockReserved {
 		w.level = level
 	}
-	w.granted, w.mayGroup = make(chan struct{}), mayGroup
+	sleep.deadline, sleep.timer = now.Add(delay+w.unusedDelay), time.AfterFunc(delay+w.unusedDelay, func() { d.cancelSleep(w, sleep) })
+	w.sleep, w.mayGroup = sleep, f.mayGroup()
 	index := sort.Search(len(queue.waiters), func(index int) bool { return queue.waiters[index].arrivalTime.After(w.arrivalTime) })
 	queue.waiters = slices.Insert(queue.waiters, index, w)
 	d.grantLocksLocked(w)
-	return w.granted, now.Add(delay + w.unusedDelay)
+	return sleep
 }
 
-func (d *Database) removeWaiter(w *lockWaiter, deadline time.Time) {
+// cancelSleep ends sleep without a grant, unless it has ended already.
+func (d *Database) cancelSleep(w *lockWaiter, sleep *lockSleep) {
+	defer panics.Recover(d.failAfterPanic)
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
-	w.granted, w.wakeTime = nil, time.Now()
-	w.unusedDelay = max(deadline.Sub(w.wakeTime), 0)
-	if index := slices.Index(d.lockQueue.waiters, w); index >= 0 {
-		d.lockQueue.waiters = slices.Delete(d.lockQueue.waiters, index, index+1)
+	if w.sleep == sleep {
+		defer w.endSleepLocked(time.Now())
+		d.lockQueue.waiters = slices.DeleteFunc(d.lockQueue.waiters, func(other *lockWaiter) bool { return other == w })
 		d.grantLocksLocked(nil)
 	}
+}
+
+// endSleepLocked follows the removal of w from the waiters.
+func (w *lockWaiter) endSleepLocked(now time.Time) {
+	sleep := w.sleep
+	w.sleep, w.wakeTime, w.unusedDelay = nil, now, max(sleep.deadline.Sub(now), 0)
+	sleep.wake()
+	sleep.timer.Stop()
+}
+
+func (d *Database) failAfterPanic(err error) {
+	d.setFailure(fmt.Errorf("%w: %w", quorum.ErrFailed, err))
 }
 
 // passLock follows the release of a lock of f.
@@ -139,7 +170,7 @@ func (f *file) finishSerialCommit(err error) error {
 }
 
 func (d *Database) expireGrants() {
-	defer panics.Recover(func(err error) { d.setFailure(fmt.Errorf("%w: %w", quorum.ErrFailed, err)) })
+	defer panics.Recover(d.failAfterPanic)
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
 	d.grantLocksLocked(nil)
@@ -163,6 +194,7 @@ func (d *Database) grantLocksLocked(finished *lockWaiter) {
 	} else {
 		shared.NextWriter.Store(engineabi.EncodeReservedLock(nextWriter.holder))
 	}
+	previousGranteeCount := len(queue.grantees)
 	queue.waiters = slices.DeleteFunc(queue.waiters, func(w *lockWaiter) bool {
 		if w.level == engineabi.SQLiteLockReserved && w != nextWriter || !d.isLockAvailable(w) {
 			return false
@@ -173,9 +205,11 @@ func (d *Database) grantLocksLocked(finished *lockWaiter) {
 			shared.WriterGrantCount.Add(1)
 		}
 		w.grantTime, queue.grantees = now, append(queue.grantees, w)
-		close(w.granted)
 		return true
 	})
+	for _, w := range queue.grantees[previousGranteeCount:] {
+		w.endSleepLocked(now)
+	}
 	if len(queue.grantees) > 0 {
 		if queue.expiryTimer == nil {
 			queue.expiryTimer = time.AfterFunc(grantTimeout, d.expireGrants)

@@ -146,3 +146,30 @@ func TestRetryLosesItsPositionAfterLongTransaction(t *testing.T) {
 		files[2].releaseWriter()
 	})
 }
+
+func TestStartedLockWaitWakesItsCallerOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files := createQueuedFiles(t, 2)
+		var session Session
+		var wakeCount atomic.Int32
+		startWait := func(handle uint32) bool {
+			message := engineabi.Message{Operation: engineabi.OpWaitForLock, Handle: handle, Argument: engineabi.SQLiteLockReserved, Offset: firstBusyDelay.Microseconds()}
+			return session.StartLockWait(Call{Message: &message}, func() { wakeCount.Add(1) })
+		}
+		handle := session.files.addValue(files[1].file)
+		require.False(t, startWait(handle+1))
+		files[0].setWriterLevel(engineabi.SQLiteLockReserved)
+		require.True(t, startWait(handle))
+		require.Zero(t, wakeCount.Load())
+		time.Sleep(maxBusyDelay)
+		require.EqualValues(t, 1, wakeCount.Swap(0), "the timeout")
+
+		require.True(t, startWait(handle))
+		require.True(t, startWait(handle))
+		files[0].releaseWriter()
+		files[1].expectWriteGrant(t)
+		require.EqualValues(t, 1, wakeCount.Swap(0), "the grant")
+		time.Sleep(maxBusyDelay)
+		require.EqualValues(t, 1, wakeCount.Load(), "the timeout of the overlapping call")
+	})
+}

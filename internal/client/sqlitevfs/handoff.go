@@ -117,16 +117,18 @@ func (p *workerPool) takeRequests(buffer []*request) []*request {
 }
 
 func (p *workerPool) serveChain(r *request, caller *coroutine.Coroutine) {
-	for r != nil {
-		r = p.serveRequest(r, caller)
+	for wasPolled := false; r != nil; wasPolled = true {
+		r = p.serveRequest(r, caller, wasPolled)
 	}
 }
 
-// serveRequest returns the next request, if r was the only active one and its thread has sent another at once.
-func (p *workerPool) serveRequest(r *request, caller *coroutine.Coroutine) *request {
-	if r.message.operation == C.OP_WAIT_FOR_LOCK { // A sleep is no load that should end the spinning of others.
-		r.serveCall(nil)
-		r.wakeCaller()
+// serveRequest returns the next request, if r was the only active one and another has followed at once.
+func (p *workerPool) serveRequest(r *request, caller *coroutine.Coroutine, wasPolled bool) *request {
+	// A sleep is no load that should end the spinning of others, nor a chain: the commit of the lock's next holder follows it.
+	if r.message.operation == C.OP_WAIT_FOR_LOCK {
+		if r.startLockWait(); wasPolled && p.busyCount.Load() == 0 && p.isPolled.CompareAndSwap(0, 1) {
+			return p.pollRequest()
+		}
 		return nil
 	}
 	// A lone chain spins for its replies and its next request, which a poller must not do.
@@ -142,6 +144,11 @@ func (p *workerPool) serveRequest(r *request, caller *coroutine.Coroutine) *requ
 	if !shouldPoll {
 		return nil
 	}
+	return p.pollRequest()
+}
+
+// pollRequest spins for the next request, and returns nil if none comes. The caller has set isPolled.
+func (p *workerPool) pollRequest() *request {
 	for startTime := time.Now(); p.newestRequest.Load() == nil && time.Since(startTime) < C.MAX_GAP_NANOSECONDS; {
 		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
 	}
@@ -154,6 +161,13 @@ func (p *workerPool) serveRequest(r *request, caller *coroutine.Coroutine) *requ
 		go p.workers.StartCall(other)
 	}
 	return requests[0]
+}
+
+func (r *request) startLockWait() {
+	if r.code = engineabi.SQLiteOK; !session.StartLockWait(r.getCall(), r.wakeCaller) {
+		r.serveCall(nil)
+		r.wakeCaller()
+	}
 }
 
 // wakeCaller ends the life of r. A wake-up at its address is then at worst spurious.
