@@ -70,7 +70,7 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
         picket_start_agent_request(call->channel, &request);
         picket_finish_agent_request(call->channel, &request);
     } else {
-        picket_run_request(&request, call->has_successor);
+        picket_run_request(&request, call);
     }
     if (request.code == ABI_OK && call->result != NULL) {
         *call->result = request.message.result;

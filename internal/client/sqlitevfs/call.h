@@ -29,6 +29,7 @@ typedef struct {
     abi_int64 *result;            // Unless it is NULL, it is set after a success.
     picket_shared_memory *memory; // Likewise, for OP_OPEN.
     bool has_successor;           // Another call is about to follow.
+    bool passes_lock;             // Another connection continues in place of this thread.
     picket_channel *channel;      // NULL for the engine in this process.
 } picket_call;
 

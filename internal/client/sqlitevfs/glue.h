@@ -180,7 +180,7 @@ extern picket_request_queue *picket_current_queue;
 int64_t picket_read_boot_time(void);
 bool picket_are_calls_direct(void);
 const char *picket_prepare_handoff(void);
-void picket_run_request(picket_request *request, bool has_successor);
+void picket_run_request(picket_request *request, const picket_call *call);
 void picket_start_request(picket_request *request);
 void picket_finish_request(picket_request *request);
 

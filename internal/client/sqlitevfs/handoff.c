@@ -72,13 +72,14 @@ static void wait_for_completion(picket_request *request, int64_t spin_end_time) 
     }
 }
 
-static void hand_off_request(picket_request *request, bool has_successor) {
+static void hand_off_request(picket_request *request, const picket_call *call) {
     int64_t start_time = picket_read_boot_time();
     bool is_gap_short = start_time - history.completion_time < MAX_GAP_NANOSECONDS;
     uint64_t operation_bit = UINT64_C(1) << request->message.operation;
     bool was_slow = history.slow_operations & operation_bit;
-    request->is_chained = has_successor || (is_gap_short && history.was_gap_short);
-    bool spins = request->is_chained && !was_slow && LOAD(picket_current_queue->busy_count) == 0;
+    request->is_chained = call->has_successor || (is_gap_short && history.was_gap_short);
+    bool spins = request->is_chained && !was_slow && !call->passes_lock &&
+                 LOAD(picket_current_queue->busy_count) == 0;
     submit_request(request);
     wait_for_completion(request, spins ? start_time + MAX_SPIN_NANOSECONDS : 0);
     history.completion_time = picket_read_boot_time();
@@ -97,7 +98,7 @@ const char *picket_prepare_handoff(void) {
                : picket_ensure_runtime();
 }
 
-void picket_run_request(picket_request *request, bool has_successor) {
+void picket_run_request(picket_request *request, const picket_call *call) {
     request->state = REQUEST_PENDING;
     if (picket_are_calls_direct()) {
         picketServeRequest(request);
@@ -105,7 +106,7 @@ void picket_run_request(picket_request *request, bool has_successor) {
         submit_request(request);
         wait_for_completion(request, 0);
     } else {
-        hand_off_request(request, has_successor);
+        hand_off_request(request, call);
     }
 }
 

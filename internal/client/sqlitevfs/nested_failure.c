@@ -163,8 +163,9 @@ int picket_call_file(picket_file *file, picket_call *call) {
     call->handle = file->handle;
     call->channel = file->channel;
     file->has_failed |= call->operation == OP_FAIL_CONNECTION;
-    // OP_PASS_LOCK then follows a commit.
+    // The call of the lock's next holder then follows a commit.
     call->has_successor |= LOAD(file->shared->queue.length) != 0;
+    call->passes_lock = file->state->claims.may_pass_lock && !file->state->uses_group_commit;
     call->queue = file->queue;
     call->queue_capacity = file->queue_capacity;
     int code = picket_call_engine(file->vfs, call), primary_code = code & 0xff;
