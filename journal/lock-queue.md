@@ -42,8 +42,33 @@ The commit's call now releases the lock itself, as for [group commit](group-comm
 | Disk, DELETE | 1,020, 1,010, 2,540 | 590, 1,610, 2,240 | 1,500, 1,770, 2,490 |
 | Disk, WAL | 990, 1,340, 2,500 | 670, 1,610, 2,420 | 1,790, 1,830, 2,680 |
 
-Other work loaded the disk, most in the first two runs. On tmpfs the gap remains: 0.2.1 let one spinning thread commit, with 1 to 2 context switches each time, and taking turns costs 8 to 11.
+Other work loaded the disk, most in the first two runs. On tmpfs the gap remained: 0.2.1 let one spinning thread commit, with 1 to 2 context switches each time, and taking turns costs 8 to 11.
 Letting a committer overtake the waiters for a millisecond would close it. That was not built, because each grant that a waiter then loses uses up one of the busy handler's calls, and so ends `busy_timeout` early.
+
+## Fewer wake-ups in each turn
+
+Three changes keep the order of arrival. Commits/s of `fleet run pool --rate 0` on tmpfs, in alternating runs of 1.2 s, with the client and five nodes on four otherwise idle cores:
+
+| | DELETE | Client CPU, µs | WAL | Client CPU |
+|---|---|---|---|---|
+| 0.2.1 | 8,600, 9,610, 8,410 | 196 to 223 | 7,970, 7,910, 8,580 | 222 to 239 |
+| Before | 4,510, 4,310, 3,990 | 417 to 475 | 4,140, 4,250, 4,190 | 451 to 463 |
+| Changes 1 and 2 | 5,820, 5,880, 5,850 | 329 to 336 | 5,580, 5,320, 5,480 | 362 to 376 |
+| **All three** | 8,030, 8,370, 8,480 | 153 to 163 | 6,060, 5,030, 6,300 | 255 to 366 |
+
+1. In the extension a sleep has no goroutine, and a grant wakes SQLite's thread itself. That alone gained 23 to 30% in four pairs of runs.
+2. The worker that polls for the next request took the previous committer's sleep, and blocked in it, so the next commit had to wake a dispatcher. It now polls on. That gained 3 to 9% more.
+3. A thread does not spin for a commit that passes its lock on, because the next writer does not wait for that thread. With more cores this may save only CPU time.
+
+On the disk, two runs in DELETE mode had 4,410 and 4,120 commits/s with 0.2.1, 2,520 and 2,510 before, and 3,040 and 3,470 after. Group commit on tmpfs went from 10,050 and 9,290 to 10,490 and 9,610.
+
+| Not kept | Result |
+|---|---|
+| Wake the second writer early, so that it spins for its grant | 3 to 14% slower than changes 1 and 2, with 37 to 62% more CPU time. Wrong guess: the wake-up of an idle core is the largest remaining cost |
+| Let neither the thread nor the worker spin, so that the commit is a coroutine | DELETE 7,420 and 7,150 against 8,040; WAL 6,570 and 7,770 against 6,680. It has 6 to 7 more context switches for each commit |
+
+Two costs remain. A commit has 1.3 to 1.6 sleeps, because the busy handler's first one ends after 1 ms.
+And in WAL mode a restart needs a complete checkpoint between two transactions, which the next writer usually precedes. So 50 to 99% of the commits run an automatic checkpoint, with up to four calls to the engine, and a restart comes every few thousand commits.
 
 ## What failed
 
