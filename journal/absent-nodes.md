@@ -47,6 +47,26 @@ In that second run, at 8,600 commits/s and a healthy p99 of 9.8 ms, a kill gave 
 Wrong guess: the 256 MiB that a new process inspects without a throttle. On a busy machine the peak was as high without them. It fell into the first 0.4 s, in which the node read 180 MB.
 That suggests the replay of its logs, which is meant to use the whole disk. A run with separate disks would confirm it.
 
+### The source of the peak
+
+These runs had 40 databases, with all five nodes and the client on four cores. The disk's run had 130,000 rows each and 3,000 commits/s, and the tmpfs run 200,000 rows and 2,000 commits/s.
+A script read the counters of the device and of each node every 100 ms. Each row is one restart, and each peak ended within 0.5 s.
+
+| Restart | Healthy p99, ms | Highest p99 of 200 ms (tmpfs: 500), ms | Discarded, MB | Highest mean latency of the device's reads and writes, ms |
+|---|---|---|---|---|
+| tmpfs, after an absence of 13 s | 1.4 | 6.3 | | |
+| Disk, after 6 s, the first since the import | 2.9 | 89 | 325 | 1.5, 1.3 |
+| Disk, after 6 s again | 2.9 | 23 | 20 | 0.4, 0.1 |
+| Disk, without an absence | 2.9 | 7.9 | 0 | 0.4, 0.1 |
+
+The device's latencies were otherwise 0.1 ms or less. The large peaks appeared only on the shared disk, and coincided with two steps of `wal.Open`:
+
+- The replay keeps about nine reads of 1 MiB in flight.
+- `removeUnlistedFiles` deletes all spare segment files at once, and an import leaves many. That is the likely source of the discards, which the counters do not attribute to a process.
+
+A node refuses requests during those steps, so with a disk of its own they should delay no commit. A run with only the restarted node on the disk is still missing.
+Neither step was changed. Reads of 128 KiB are unmeasured. A paced deletion would move the discards into the time in which the node serves commits.
+
 ## The restart
 
 Both are from three cores of the busy VM, where `dd iflag=direct` read 1.3 to 1.5 GB/s.

@@ -89,6 +89,39 @@ A second run, while other work loaded the disk, showed the same order for the re
 That VM's disk varied by a factor of two between runs, so these pairs prove little. In the second row one stall of 100 ms sets the 28 ms, and the other intervals had 9 to 17.
 The third row is worse than before. The lowest share has since been halved, to 1/16, which is not measured. Both 120 MB/s and 1.5 times the p99 remain missed on a shared disk. [Separate disks](cluster-questions.md) must decide.
 
+## The rate without a disk
+
+One run on tmpfs had three nodes, so that the wiped node copied all 4.2 GB. The nodes and the client shared four cores.
+
+```sh
+fleet run large --databases 40 --memory-budget-mib 30 --write-buffer-mib 4 --rate 40 --warmup 0s --duration 24s --timeline 2s --fault wipe -- --nodes 3
+```
+
+| Seconds after the wipe, about | 1-3 | 3-5 | 5-7 | 7-9 | 9-11 | 11-13 |
+|---|---|---|---|---|---|---|
+| The receiver's share at the end | 0.25 | 0.25 | 0.23 | 0.42 | 1.04 | 0.92 |
+| MB/s | 201 | 226 | 222 | 333 | 483 | 606 |
+
+So neither the feedback nor the eight workers limit a node to less than 120 MB/s, and no sample had the lowest share. With five nodes on those cores, each copied about 57 MB/s in a rebuild of 4.5 s, which ends before the share can rise.
+
+The p99 still misses its target. It was 2.1 ms in health, 4.6 to 5.8 at the first share, and up to 9.1 later. The feedback raised the share all the same, probably because a node's latency omits the client's wait for a core.
+The first interval had 213 ms, which includes the change of a three-node cluster to two copies.
+
+Not measured: a rebuild longer than 13 s, and one with network delay, since that kernel has no `netem`.
+
+## Lists of shards on 120 nodes
+
+`go test ./test/simulation -run TrafficPerNode -scaling-nodes 120 -scaling-groups 32` fails, on the `ListShards` requests per node of its first stage:
+
+| Nodes | Load, 10 s | Restart, 10 s | Lost node, 20 s | Takeover, 15 s | Sum |
+|---|---|---|---|---|---|
+| 30 | 62 | 155 | 308 | 108 | 632 |
+| 120 | **224** | 36 | 276 | 2 | 538 |
+
+The cost does not grow with the cluster. A full round asks each peer once, and the next follows after 250 ms for each peer, so the mean is four requests/s at any size.
+With 119 peers that period is 30 s, and a stage of 10 s gets either whole rounds or none. The first stage has about two rounds at both sizes.
+A node's groups bound its peers. The product and the test are unchanged.
+
 ## Racks
 
 One run of `fleet loopback large` had ten nodes, ten processes and 40 databases of 43 MB at 50 commits/s each, on four cores of a busy machine. No commit failed, and all databases were verified.
