@@ -87,5 +87,8 @@ At 6,650 commits/s the Go scheduler is now 4% of the client's samples. SQLite, t
 The large shape's profile was as flat. Its only large function parsed a whole index leaf for each missed row, in search of an index scan, and took 4.7%.
 After four searches without a result, a search now waits for the fourth missed row. A scan that follows point reads is so detected three misses later.
 
+A later profile, of `large --databases 10 --memory-budget-mib 15 --write-buffer-mib 1` on four cores and tmpfs, had 241 µs and 6.4 context switches for each commit, and led to no change.
+The kernel had 30% of the samples, and no function of Picket more than 1.3%. With their callees, the sends had 13%, the poller 15%, encoding the changed pages 5.5%, the Go scheduler 4.7%, and the reports to the read-ahead 3.1%.
+
 Two differences from 0.2.1 are counted, in two short runs on a busy machine, and not explained. A query of `cold` reads 3.10 to 3.17 times instead of 3.02, moves 28 KB instead of 25,
 and has 0.7 to 1.0 context switches instead of 0.35; `e93131ad` has similar counts. [Its cause](read-ahead.md#lookups-that-looked-like-a-scan) was found later. A commit of `server` in WAL mode has 1.57 context switches instead of 1.40.

@@ -47,6 +47,8 @@ These are three alternating runs of 1.5 s on four cores, with the nodes on tmpfs
 | Before | 3.11 to 3.15 | 27,820 to 29,910 | 0.87 to 1.03 | 3,620, 3,810, 3,970 |
 | After | 2.98 to 2.99 | 24,820 to 24,900 | 0.21 to 0.54 | 3,760, 3,980, 4,560 |
 
+An idle VM then measured 2,289 queries/s (2,208 to 2,303), against 2,132 (2,123 to 2,158) with 0.2.1.
+
 ## Repeated scans
 
 Scans did not grow the cache, so that one export cannot take the machine's memory. Counting fetches by extent fails, because one scan of a scattered tree returns to each extent many times.
