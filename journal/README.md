@@ -88,6 +88,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The slowest 1% of commits](commit-tail.md)
 - [A node's read path](node-read-path.md)
 - [The large shape after the new read path, folds and cache](large-shape-progress.md)
+- [Figures of earlier releases](earlier-figures.md), including the peers
 - [Run files](run-files.md)
 - [Scattered reads and hot pages](scattered-reads.md)
 - [Shard repair](shard-repair.md)

@@ -79,5 +79,5 @@ A lone small commit was 1.1 to 1.5 times as slow, and at `2281947` 1.2 to 1.6 ti
 
 ## Result
 
-On a quiet machine the regression [remains](../docs/performance.md#other-shapes), and three runs do not show the gains above: one build varies by 0.7 ms between runs.
+On a quiet machine the regression [remains](earlier-figures.md#other-shapes), and three runs do not show the gains above: one build varies by 0.7 ms between runs.
 The slice's client CPU time did not fall either. The gains are established only by alternation, within one process or in turns.

@@ -30,7 +30,7 @@ Phases in milliseconds, through the extension at 1 MB, on a 32-core VM at a load
 | First, 6 runs | 0.4-1.1 | 1-7 | 36-90 | 5-11 | 6-14 | 95 (120) |
 | The requester reads the log before it asks, 7 runs | 0.4-1.1 | 1-29 | 6-19 | 4-29 | 6-36 | 43 (114) |
 
-The early read also opens the bulk connections. The takeover still reads every record's header. [Performance](../docs/performance.md#handover) has the final figures.
+The early read also opens the bulk connections. The takeover still reads every record's header. [A separate page](earlier-figures.md#handover) has the final figures.
 
 ## Finding an instant without a transaction
 

@@ -114,8 +114,28 @@ An idle 32-core VM ran 0.2.1 and `b3e17c5a` alternately, three times each. These
 `41cb5de1` ran it for five minutes on tmpfs and a busy machine, with 8 connections and group commit. It made 2,300 commits/s, with 1.0 block reads each, and every row was verified.
 There were 2.8 records for each commit, so groups hardly formed, probably because a transaction waits for its miss while it has the write lock.
 
+## Release 0.3.0
+
+[The manual](../docs/performance.md) has the tables. Its quarter-size variants are from `a8f679b9`. `threads`, `processes`, the request loop, the distant pool, the faults and the backup are from `46ba69fb`.
+
+The full shape on idle EPYC VMs, with one VM for each pair of versions. The first pair has only two runs of 0.2.1.
+
+| Load | Version | Commits/s | p99, ms | Storage CPU, µs | Client CPU, µs | Bytes written |
+|---|---|---|---|---|---|---|
+| Closed loop | `90bcacbe` | 21,700 (21,200-22,300) | 5.54 (5.31-5.80) | 173 (167-176) | 256 (246-260) | 6,890 (6,840-6,920) |
+| | 0.2.1 | 13,500, 14,800 | 10.5, 9.57 | 269, 249 | 347, 329 | 7,390, 7,440 |
+| 50 commits/s each | `90bcacbe` | 3,300 | 5.37 (4.56-5.67) | 497 (486-511) | 437 (421-457) | 13,100 (13,000-14,000) |
+| | 0.2.1 | 3,300 | 7.05, 6.91 | 545, 558 | 528, 557 | 12,500, 12,400 |
+
+- **Batching explains half of the result.** With one process for each database, the nodes read 4.3 packets per commit instead of 0.9, and storage CPU doubles. That variant also loses the batching of records.
+- The disk cache removes 38% of the block reads, but only 9% of the storage CPU, which is within the range of the runs without it.
+- Zipf keys did not lower the block reads. That phase followed the uniform one, on databases that had grown, and the cause was not traced.
+- The quarter-size shape costs more than the full one, so its variants compare only with each other. The third run with 66 processes was skipped for lack of time.
+- `cold` no longer regresses at `46ba69fb`: 2,289 (2,208-2,303) reads/s against 2,132 (2,123-2,158).
+- In the three rounds of `46ba69fb`, of 150 s each, the VM's processors waited 185, 137 and 48 s for the host. Only the third shows a usual p99: a pause changed it by 0.91 times, a kill by 1.34, and the backup by 1.91.
+- After 21 s the backup service had made 721 to 772 passes for 1,596 databases, so its lag was still growing. It counted one failure in the third run, whose cause was not recorded.
+
 ## Open
 
-- The cause of the cached shapes' 10% against 0.2.1.
-- The p99 at 50 commits/s is close to that of the closed loop, so it hardly depends on the load. Its cause is not traced.
-- The disk cache, the run of 30 minutes, and a database of 15 GB on a real disk.
+- The p99 of `processes` was 72, 14 and 49 ms, against 20, 29 and 22 in 0.2.1, and its storage CPU is 8% higher. Longer runs must decide whether the tail regressed.
+- Not measured on an idle machine: the variants at full size, the run of 30 minutes, a database of 15 GB, the backup after its first passes, a runaway tenant, and the peers.

@@ -68,7 +68,7 @@ Such a client can still use up a node's pins, which stops other readers but no o
 
 ## Cost
 
-All runs shared a 32-core VM with other work, so the counts are firmer than the times. [The docs](../docs/performance.md#readers-without-the-lease) have the current figures.
+All runs shared a 32-core VM with other work, so the counts are firmer than the times. [A separate page](earlier-figures.md#readers-without-the-lease) has the final figures.
 
 | | Probe, headers, payloads, votes | Probe, then one member's records beside the votes |
 |---|---|---|

@@ -8,7 +8,7 @@ often share an extent. That fetched 48,481 blocks for 1,378 misses.
 
 ## Steps
 
-Five nodes on tmpfs, on 32 cores at a load average of 30 to 110. Times vary by a factor of two, so I steered by counts. `docs/performance.md` has the final runs.
+Five nodes on tmpfs, on 32 cores at a load average of 30 to 110. Times vary by a factor of two, so I steered by counts. [A separate page](earlier-figures.md#cold-reads) has the final runs.
 
 | Change | Workload | Before | After |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 [Run files](run-files.md) had been measured only on a synthetic trace. The buffer was 256 MiB on any node, a restart replayed it before the first commit,
-and `fleet run large` let the nodes cache all their data. [performance.md](../docs/performance.md#large-databases) has the method and the final figures.
+and `fleet run large` let the nodes cache all their data. [A separate page](earlier-figures.md#large-databases) has the method and the final figures.
 The figures here are single runs, per commit over three replicas. Those marked *shared* come from a machine at a load average of 40 to 120, where only counts are reliable.
 
 The benchmark limits the page cache by evicting files in turn. A cgroup would also count the heap, which at this scale is a third of the limit, and needs privileges.
