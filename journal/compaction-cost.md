@@ -88,7 +88,7 @@ The memory of the indexes in [operations.md](../docs/operations.md#memory-of-a-n
 ## End to end
 
 With `fleet run large --databases 16 --memory-budget-mib 25 --write-buffer-mib 1.2`, after a minute, `perf` assigned 14 of 295 µs per commit to folds and write-back,
-and 19 to checkpoint requests and the shard log, with their replies. That run had 3,400 commits/s, so its databases were younger than those of the scorecard, and folded less often.
+and 19 to checkpoint requests and the shard log, with their replies. That run had 3,400 commits/s, so its databases were younger than those of the full large shape, and folded less often.
 The largest remaining items are the flush of the shard log (5 µs), appended blocks with their own flush (4), the write-back of single blocks (4) and the run's write (3).
 
 ## Tests

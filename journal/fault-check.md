@@ -639,3 +639,20 @@ With no close at all, 2 of 3 runs failed in the same way. The open now always cl
 | An export no longer decides a failed commit in the transfer model | Necessary without a lease. The audit adds an open |
 | Tests of the run filter, the dial budget, the prefetch credit and the old fleet commands are gone | So is their code. `TestLedgersOfATakeover` covers the fleet's verification |
 | Four new tests were shortened or given more time: one seed instead of two, one read instead of three, 32 nodes instead of 48, 12 s of set-up instead of 7 | Left. No assertion changed |
+
+## The runs of release 0.2.1
+
+These tests of `test/fault` ran at commit `05f58fc` on an overloaded 32-core VM. A takeover is an open whose predecessor was killed, paused or cut off.
+The time to an open counts from the owner's own fault.
+
+| Run | Acknowledged commits | Takeovers | Settlements | Handovers | Longest time to an open | Violations |
+|---|---|---|---|---|---|---|
+| `TestStreamsUnderFaults` | 48,996 | 278 | 30 | 16 | 8.7 s | 0 |
+| `TestPromisesUnderFaults -databases 8` | 14,524 | 129 | 0 | 11 | 4.6 s | 0 |
+| `TestScriptedFaults -databases 8` | 5,100 | 59 | 4 | 6 | 22.9 s | 0 |
+| `TestPromisesUnderFaults -rows 16384 -lease 2s` | 7,155 | 45 | 0 | 2 | 3.5 s | 0 |
+| `TestStreamsUnderFaults -lease 10s -stripe-size 4MiB` | 557,931 | 271 | 48 | 13 | 25.1 s | 0 |
+
+## Earlier differential runs
+
+On SQLite 3.54.1, all 624 seeds of 25 minutes pass at `74a69f4`, and 498 further ones at `bd1d3fb`.

@@ -210,3 +210,12 @@ One build with all of them, selected by an environment variable, runs them in 10
 
 The package then still took 614 s, and crashed. Under the race detector a process runs its simulations on one thread, and the likely cause of the crash is that three parallel tests restored the thread count under each other.
 Each test now has a process of its own, and the package takes about 140 s on 32 cores.
+
+## The runs of release 0.2.1
+
+| Run | Commit | Hardware | Time | Failures |
+|---|---|---|---|---|
+| 50,000 seeds from 41,000,000 on, and 10,000 with purges | `7f79aa1` | 20 cores | 29 min | 0 |
+| 50,000 seeds from 42,000,000 on, and 10,000 with purges | `05f58fc` | 28 cores | 25 min | **1** |
+
+The failure at `05f58fc` is an [endless log compaction](log-space.md#padding-of-copies) of release 0.2.1.
