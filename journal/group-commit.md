@@ -23,6 +23,24 @@ But the committer must give up its shared lock too, so a commit beside another r
 
 SQLite ignores the errors of a rollback. A nested statement could force `SQLITE_NOMEM` there, but that relies on undocumented behavior. A rollback only waits, so that no pending page outlasts its write transaction in the page cache.
 
+## The counters of page 1
+
+SQLite reads page 1 before it takes the write lock, so that read cannot wait. At first `page_count`, `freelist_count` and `data_version` therefore showed commits that later failed.
+`OP_Pagecount` and `OP_MaxPgcnt` use `BtShared.nPage`, which `lockBtree` sets at the start of a transaction. `OP_ReadCookie` uses the pinned page 1, or `Pager.iDataVersion`. None of them calls the VFS.
+
+The rule: **a read transaction that can run such a `PRAGMA` waits until its snapshot is durable.** The statement either exists at the transaction's first lock, where `sqlite3_next_stmt` finds it by its column name,
+or is prepared later, which sends `SQLITE_FCNTL_PRAGMA`. The table-valued functions and `sqlite3_serialize` prepare the same statements. A transaction that starts with a write does not wait, unless it could be writing to `TEMP` only.
+`user_version`, `schema_version` and `application_id` need nothing, because a commit that changes them is never pending.
+
+| Not built | Why |
+|---|---|
+| Waiting only in `SQLITE_FCNTL_PRAGMA` | `freelist_count` and `data_version` are reusable statements, which connectors cache |
+| Giving readers the durable page 1 | SQLite keeps that page and `nPage` when it takes the write lock, and would allocate a page twice |
+| A serial commit for each change of the page counts | Inserts would lose their groups, and `data_version` would remain |
+| A wait in every read transaction | In a rollback mode its shared lock would drain the pipeline |
+
+`data_version` can still change after a failed group, as after any error that discards the page cache.
+
 ## Measurements
 
 All are from four cores of a VM with a load average of about 40, so only the large differences count. One database has eight connections.
@@ -53,4 +71,5 @@ It succeeded, and stored a copy of a discarded row in the attached file. The syn
 ## What remains
 
 - A definite failure of a group, such as `SQLITE_FULL` from the nodes, also ends the read transactions that have seen nothing pending. A size limit that the client knows fails only its own commit.
+- The raw page 1 from `sqlite_dbpage`, and `SQLITE_FCNTL_DATA_VERSION`, can still reflect a pending commit. Neither prepares a `PRAGMA` or calls the VFS.
 - In a rollback mode, a rollback keeps the write lock while it waits.

@@ -48,6 +48,7 @@ type pendingGroups struct {
 	cluster               *harness.Cluster
 	proxies               []*harness.MessageProxy
 	database, journalMode string
+	configPath            string
 	// Only serial lacks group_commit=1.
 	writers                       []executor
 	hotReader, coldReader, serial executor
@@ -59,18 +60,17 @@ type pendingGroups struct {
 const changingWriterCount = 3
 
 func (g *pendingGroups) openConnections(clientInterface harness.Interface) {
-	var configPath string
-	g.proxies, configPath = g.cluster.StartMessageProxies()
+	g.proxies, g.configPath = g.cluster.StartMessageProxies()
 	databases := append([]string{g.database + "?group_commit=0"}, slices.Repeat([]string{g.database + "?group_commit=1"}, changingWriterCount+3)...)
 	var executors []executor
 	if clientInterface == agentInterface {
 		host := g.cluster.NewHost()
 		for _, database := range databases {
-			options := harness.ClientOptions{Interface: harness.Extension, Database: database + "&share=host", ConfigPath: configPath, Environment: host.Environment}
+			options := harness.ClientOptions{Interface: harness.Extension, Database: database + "&share=host", ConfigPath: g.configPath, Environment: host.Environment}
 			executors = append(executors, g.cluster.StartClientWithOptions(options).Execute)
 		}
 	} else {
-		executors, _ = startExecutors(g.t, g.cluster, clientInterface, configPath, databases)
+		executors, _ = startExecutors(g.t, g.cluster, clientInterface, g.configPath, databases)
 	}
 	g.serial, g.hotReader, g.coldReader, g.writers = executors[0], executors[1], executors[2], executors[3:]
 	g.serial.expectOutput(g.t, "", "PRAGMA journal_mode="+g.journalMode, "CREATE TABLE hot AS SELECT 0 AS value", "CREATE TABLE cold AS SELECT 0 AS value", createItems)
@@ -84,14 +84,27 @@ func hasRecords(message wire.Message) bool {
 	return isAppend && len(request.Records) > 0
 }
 
+func (g *pendingGroups) holdRecords() {
+	for _, proxy := range g.proxies {
+		proxy.Hold(hasRecords)
+	}
+}
+
+func (g *pendingGroups) waitForHeldRecord() {
+	harness.WaitUntil(g.t, harness.DefaultTimeout, func() error {
+		if !slices.ContainsFunc(g.proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 }) {
+			return fmt.Errorf("no proxy holds a record of %s", g.database)
+		}
+		return nil
+	})
+}
+
 // startCommits resets the tables, and leaves a pending commit for each writer. It returns the number of earlier records.
 func (g *pendingGroups) startCommits() (recordCount uint64) {
 	t := g.t
 	g.serial.expectOutput(t, "", "UPDATE hot SET value = 0", "UPDATE cold SET value = 0")
 	recordCount = g.serial.readStatus(t).CommitCount
-	for _, proxy := range g.proxies {
-		proxy.Hold(hasRecords)
-	}
+	g.holdRecords()
 	g.commits = nil
 	for index, writer := range g.writers {
 		writer.expectOutput(t, fmt.Sprint(index), "BEGIN IMMEDIATE", selectHot)
@@ -99,12 +112,7 @@ func (g *pendingGroups) startCommits() (recordCount uint64) {
 			writer.expectOutput(t, "", incrementHot, insertItems("item", 2, 5000))
 		}
 		g.commits = append(g.commits, writer.startCall("COMMIT"))
-		harness.WaitUntil(t, harness.DefaultTimeout, func() error {
-			if !slices.ContainsFunc(g.proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 }) {
-				return fmt.Errorf("no proxy holds a record of %s", g.database)
-			}
-			return nil
-		})
+		g.waitForHeldRecord()
 	}
 	// In a rollback mode, the waiting reads may keep the last COMMIT from its exclusive lock, which would block this one.
 	g.coldReader.expectOutput(t, "0", selectCold)
@@ -206,15 +214,56 @@ func (g *pendingGroups) startAttachedCommit() {
 		second.expectOutput(t, "", statement, "CREATE TABLE "+schema+".copy(value)", "DETACH "+schema)
 		attachStatements = append(attachStatements, statement)
 	}
-	for _, proxy := range g.proxies {
-		proxy.Hold(hasRecords)
-	}
+	g.holdRecords()
 	first.expectOutput(t, "", "BEGIN IMMEDIATE", incrementHot)
 	g.commits = []*runningCall{first.startCall("COMMIT")}
 	second.expectOutput(t, "1", "BEGIN IMMEDIATE", selectHot)
 	second.expectOutput(t, "", attachStatements...)
 	second.expectOutput(t, "", "DELETE FROM unchanged.copy WHERE 0", "INSERT INTO changed.copy SELECT value FROM hot")
 	g.commits = append(g.commits, second.startCall("COMMIT"))
+}
+
+// prepareCounterRead returns a call that runs query in a read transaction, where SQLite does not prepare it again.
+func (g *pendingGroups) prepareCounterRead(query string) executor {
+	ctx := g.t.Context()
+	pinned, err := openPoolWithConfig(g.t, g.configPath, g.database+"?group_commit=1").Conn(ctx)
+	require.NoError(g.t, err)
+	statement, err := pinned.PrepareContext(ctx, query)
+	require.NoError(g.t, err)
+	return func(...string) (output string, err error) {
+		defer func() { _, _ = statement.Close(), pinned.Close() }()
+		if _, err = pinned.ExecContext(ctx, "BEGIN; "+selectCold); err == nil {
+			err = statement.QueryRowContext(ctx).Scan(&output)
+		}
+		if err != nil {
+			return "", &sqlclient.Error{Code: int(getCode(err)), Message: err.Error()}
+		}
+		return output, nil
+	}
+}
+
+// startCounterReads leaves one pending commit that changes each counter of page 1, and queries of those counters.
+func (g *pendingGroups) startCounterReads(clientInterface harness.Interface) {
+	t, writer := g.t, g.writers[0]
+	var preparedReads []executor
+	if clientInterface == harness.Driver {
+		preparedReads = []executor{g.prepareCounterRead("PRAGMA freelist_count"), g.prepareCounterRead("PRAGMA data_version")}
+	}
+	g.holdRecords()
+	writer.expectOutput(t, "", "BEGIN IMMEDIATE", incrementHot, insertItems("item", 2, 5000), "DELETE FROM item")
+	g.commits = []*runningCall{writer.startCall("COMMIT")}
+	g.waitForHeldRecord()
+	g.coldReader.expectOutput(t, "0", "BEGIN", selectCold)
+	g.reads = []*runningCall{
+		g.coldReader.startCall("PRAGMA main.FREELIST_COUNT"),
+		g.hotReader.startCall("PRAGMA page_count"),
+		g.writers[1].startCall("PRAGMA data_version"),
+		g.writers[2].startCall("PRAGMA max_page_count=1"),
+		g.writers[3].startCall("SELECT 0 + page_count FROM pragma_page_count"),
+	}
+	for _, read := range preparedReads {
+		g.reads = append(g.reads, read.startCall())
+	}
 }
 
 // checkLapsedLease lets another owner open the database before the held records arrive.
@@ -234,12 +283,15 @@ func TestPendingCommitsShareTheirOutcome(t *testing.T) {
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
 	runConcurrently(t, append([]harness.Interface{agentInterface}, interfaces...), func(t *testing.T, clientInterface harness.Interface) {
 		runConcurrently(t, journalModes, func(t *testing.T, journalMode string) {
-			runConcurrently(t, []string{"single", "attached"}, func(t *testing.T, scenario string) {
+			runConcurrently(t, []string{"single", "attached", "counters"}, func(t *testing.T, scenario string) {
 				g := &pendingGroups{t: t, cluster: cluster, database: fmt.Sprint(clientInterface, "-", journalMode, "-", scenario), journalMode: journalMode}
 				g.openConnections(clientInterface)
-				if scenario == "attached" {
+				switch scenario {
+				case "attached":
 					g.startAttachedCommit()
-				} else {
+				case "counters":
+					g.startCounterReads(clientInterface)
+				default:
 					g.checkSharedRecord()
 					g.checkFailure(absentCommit)
 					g.checkFailure(storedCommit)

@@ -66,6 +66,7 @@ var handlers = [engineabi.OperationCount]handler{
 	engineabi.OpConfirmWALCommit: handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error { return f.wal.confirmCommit(c.getFlag()) }),
 	engineabi.OpCheckSynced:      handleFile(engineabi.SQLiteIOErrFsync, func(f *file, _ Call) error { return f.checkSynced() }),
 	engineabi.OpAwaitCommits:     handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error { return f.endProvisionalReads(c.getFlag()) }),
+	engineabi.OpAwaitSnapshot:    handleFile(engineabi.SQLiteIOErrRead, func(f *file, _ Call) error { return f.awaitSnapshot() }),
 	engineabi.OpRevokeCommit: handleFile(engineabi.SQLiteIOErrFsync, func(f *file, c Call) error {
 		f.wal.revokeCommit(c.getFlag())
 		return nil

@@ -54,14 +54,28 @@ func (f *file) awaitVisibility(size, offset int64) {
 	if !d.hasPendingCommits() || f.hasWriteLock() || f.mayGroup() && offset <= engineabi.ChangeCounterOffset {
 		return
 	}
-	maxNumber, lastNumber := uint64(math.MaxUint64), uint64(0)
-	if f.hasSnapshot() {
-		maxNumber = f.state.Snapshot.CommitNumber
-	}
+	maxNumber, lastNumber := f.getMaxVisibleNumber(), uint64(0)
 	for blockIndex := offset / engineabi.BlockSize; blockIndex*engineabi.BlockSize < offset+size; blockIndex++ {
 		lastNumber = max(lastNumber, d.pending.FindCommit(maxNumber, uint32(blockIndex)))
 	}
 	if lastNumber != 0 {
 		_ = d.findGroup(lastNumber).waitForOutcome() // finishRead reports the interruption.
 	}
+}
+
+// getMaxVisibleNumber bounds the commits that the transaction sees. In a rollback mode, its shared lock prevents later ones.
+func (f *file) getMaxVisibleNumber() uint64 {
+	if f.hasSnapshot() {
+		return f.state.Snapshot.CommitNumber
+	}
+	return math.MaxUint64
+}
+
+// awaitSnapshot serves OpAwaitSnapshot. It has no effect outside a read transaction.
+func (f *file) awaitSnapshot() error {
+	if !f.hasRunningTransaction() || f.hasWriteLock() {
+		return nil
+	}
+	_ = f.database.findGroup(f.getMaxVisibleNumber()).waitForOutcome() // finishRead reports the interruption.
+	return f.finishRead(nil)
 }

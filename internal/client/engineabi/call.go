@@ -76,6 +76,8 @@ const (
 	OpConfirmWALCommit
 	// OpAwaitCommits ends a write transaction that may have read pending commits. It has the Argument that it may release the write lock.
 	OpAwaitCommits
+	// OpAwaitSnapshot waits until the state that a read transaction sees is durable.
+	OpAwaitSnapshot
 	OpCheckSynced
 	// OpRevokeCommit has the Argument that the connection's WAL index has the commit.
 	OpRevokeCommit

@@ -80,14 +80,14 @@ void picket_update_lock_passing(picket_file *file, bool is_commit) {
 }
 
 // A failed group changes the status before it ends the pending commits.
-static bool may_have_read_pending_commits(const picket_file *file) {
+bool picket_may_have_read_pending_commits(const picket_file *file) {
     return file->state->uses_group_commit &&
            (picket_has_pending_commits(file) || !picket_is_current(file));
 }
 
 // Returns ABI_OK once all that the write transaction can have read is durable.
 int picket_await_pending_commits(picket_file *file, bool releases_lock) {
-    return may_have_read_pending_commits(file)
+    return picket_may_have_read_pending_commits(file)
                ? CALL_FILE(file, OP_AWAIT_COMMITS, .argument = releases_lock)
                : ABI_OK;
 }
@@ -159,7 +159,7 @@ int picket_store_commit(picket_file *file) {
 int picket_confirm_commit(picket_file *file) {
     picket_reclaim_exclusive_mode(file);
     bool has_commit = file->is_deferred || file->has_writes ||
-                      (!file->is_stored && may_have_read_pending_commits(file));
+                      (!file->is_stored && picket_may_have_read_pending_commits(file));
     file->has_writes = file->is_deferred = file->is_stored = false;
     if (file->wal != NULL && file->wal->await_code != ABI_OK) {
         return file->wal->await_code;

@@ -42,33 +42,34 @@ enum {
     OP_CONFIRM_COMMIT = 17,
     OP_CONFIRM_WAL_COMMIT = 18,
     OP_AWAIT_COMMITS = 19,
-    OP_CHECK_SYNCED = 20,
-    OP_REVOKE_COMMIT = 21,
-    OP_REFUSE_COMMIT = 22,
-    OP_REFUSE_ROLLBACK = 23,
-    OP_DISCARD_WRITES = 24,
-    OP_FAIL_CONNECTION = 25,
-    OP_CHECK_FAILURE = 26,
-    OP_START_TRANSACTION = 27,
-    OP_CHECK_HANDOVER = 28,
-    OP_INVALIDATE_CACHE = 29,
-    OP_END_TRANSACTION = 30,
-    OP_REPORT_READS = 31,
-    OP_REPORT_SCAN = 32,
-    OP_WAIT_FOR_LOCK = 33,
-    OP_PASS_LOCK = 34,
-    OP_RUN_PRAGMA = 35,
-    OP_REPORT_JOURNAL_OFF = 36,
-    OP_OPEN_WAL = 37,
-    OP_CLOSE_WAL = 38,
-    OP_READ_WAL = 39,
-    OP_COUNT_FRAMES = 40,
-    OP_WRITE_WAL = 41,
-    OP_REFUSE_WAL_WRITE = 42,
-    OP_REFUSE_SAVED_SNAPSHOT = 43,
-    OP_LOCK_INDEX = 44,
-    OP_UNLOCK_INDEX = 45,
-    OPERATION_COUNT = 46,
+    OP_AWAIT_SNAPSHOT = 20,
+    OP_CHECK_SYNCED = 21,
+    OP_REVOKE_COMMIT = 22,
+    OP_REFUSE_COMMIT = 23,
+    OP_REFUSE_ROLLBACK = 24,
+    OP_DISCARD_WRITES = 25,
+    OP_FAIL_CONNECTION = 26,
+    OP_CHECK_FAILURE = 27,
+    OP_START_TRANSACTION = 28,
+    OP_CHECK_HANDOVER = 29,
+    OP_INVALIDATE_CACHE = 30,
+    OP_END_TRANSACTION = 31,
+    OP_REPORT_READS = 32,
+    OP_REPORT_SCAN = 33,
+    OP_WAIT_FOR_LOCK = 34,
+    OP_PASS_LOCK = 35,
+    OP_RUN_PRAGMA = 36,
+    OP_REPORT_JOURNAL_OFF = 37,
+    OP_OPEN_WAL = 38,
+    OP_CLOSE_WAL = 39,
+    OP_READ_WAL = 40,
+    OP_COUNT_FRAMES = 41,
+    OP_WRITE_WAL = 42,
+    OP_REFUSE_WAL_WRITE = 43,
+    OP_REFUSE_SAVED_SNAPSHOT = 44,
+    OP_LOCK_INDEX = 45,
+    OP_UNLOCK_INDEX = 46,
+    OPERATION_COUNT = 47,
     OPEN_CREATES = 1,
     OPEN_READ_ONLY = 2,
     OPEN_AS_MAIN = 4,
@@ -116,7 +117,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 1205262328,
+    AGENT_VERSION = 495579864,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -282,12 +283,12 @@ _Static_assert(sizeof(picket_session_reply) == 16, "expected the size in Go");
 
 typedef struct {
     uint32_t status;
-    int32_t error_codes[46];
+    int32_t error_codes[47];
     uint32_t worker_heartbeat_count;
     uint32_t agent_heartbeat_count;
     uint32_t newest_request;
 } picket_session_state;
-_Static_assert(sizeof(picket_session_state) == 200, "expected the size in Go");
+_Static_assert(sizeof(picket_session_state) == 204, "expected the size in Go");
 
 typedef struct {
     picket_message message;
@@ -313,6 +314,6 @@ typedef struct {
     picket_session_state state;
     picket_channel_memory channels[8192];
 } picket_session_memory;
-_Static_assert(sizeof(picket_session_memory) == 2737635528, "expected the size in Go");
+_Static_assert(sizeof(picket_session_memory) == 2737635536, "expected the size in Go");
 
 #endif

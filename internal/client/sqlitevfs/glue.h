@@ -216,6 +216,8 @@ int picket_reopen_file(picket_file *file);
 int picket_restore_session(picket_file *file);
 
 // nested_failure.c
+bool picket_is_running_write(const abi_routines *sqlite, sqlite3_stmt *statement);
+bool picket_has_statement(picket_file *file, bool (*matches)(const abi_routines *, sqlite3_stmt *));
 bool picket_has_second_statement(picket_file *file);
 int picket_convert_failure(picket_file *file, int operation, int code);
 int picket_call_file(picket_file *file, picket_call *call);
@@ -231,6 +233,7 @@ int picket_read_through_cache(picket_file *file, char *data, int size, int64_t o
 // commit.c
 int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
 void picket_update_lock_passing(picket_file *file, bool is_commit);
+bool picket_may_have_read_pending_commits(const picket_file *file);
 int picket_await_pending_commits(picket_file *file, bool releases_lock);
 void picket_defer_commit(picket_file *file);
 int picket_sync_transaction(picket_file *file, bool has_super_journal);
@@ -240,6 +243,10 @@ void picket_void_temporary_records(picket_file *file);
 int picket_store_commit(picket_file *file);
 int picket_confirm_commit(picket_file *file);
 void picket_end_writing(picket_file *file);
+
+// counters.c
+int picket_await_prepared_counters(picket_file *file);
+int picket_await_counter(picket_file *file, const char *name);
 
 // file_index.c
 void picket_set_file_key(picket_file *file, picket_key_kind kind, uint64_t key);

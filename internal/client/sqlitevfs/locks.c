@@ -69,6 +69,9 @@ static int raise_level(picket_file *file, int level) {
     if (code == ABI_OK) {
         code = check_new_level(file, previous_level);
     }
+    if (code == ABI_OK && previous_level == ABI_LOCK_NONE) {
+        code = picket_await_prepared_counters(file);
+    }
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
         code = picket_guard_local_files(file);
     }

@@ -46,7 +46,7 @@ static bool is_blob(const abi_routines *sqlite, sqlite3_stmt *statement) {
            sqlite->column_name(statement, 0) == NULL;
 }
 
-static bool is_running_write(const abi_routines *sqlite, sqlite3_stmt *statement) {
+bool picket_is_running_write(const abi_routines *sqlite, sqlite3_stmt *statement) {
     return sqlite->sql(statement) != NULL && sqlite->stmt_busy(statement) &&
            !sqlite->stmt_readonly(statement);
 }
@@ -67,7 +67,7 @@ static bool is_fts3_content_scan(const abi_routines *sqlite, sqlite3_stmt *state
     return match != NULL && strcmp(match, suffix) == 0 && sqlite->stmt_busy(statement);
 }
 
-static bool has_statement(picket_file *file,
+bool picket_has_statement(picket_file *file,
                           bool (*matches)(const abi_routines *, sqlite3_stmt *)) {
     const abi_routines *sqlite = &file->vfs->sqlite;
     sqlite3_stmt *statement = sqlite->next_stmt(*file->connection, NULL);
@@ -91,8 +91,9 @@ bool picket_has_second_statement(picket_file *file) {
 // The integrity check of SQLite 3.44 and 3.45 turns each error of a virtual table into a row.
 static bool reports_errors_as_rows(picket_file *file) {
     int version = file->vfs->sqlite.libversion_number();
-    return version >= 3044000 && version < 3046000 && has_statement(file, is_integrity_check) &&
-           has_statement(file, is_other_than_check);
+    return version >= 3044000 && version < 3046000 &&
+           picket_has_statement(file, is_integrity_check) &&
+           picket_has_statement(file, is_other_than_check);
 }
 
 // Returns the setting. A negative value leaves it unchanged.
@@ -107,7 +108,7 @@ void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *);
 
 // code is SQLITE_IOERR or SQLITE_FULL.
 int picket_convert_failure(picket_file *file, int operation, int code) {
-    if (has_statement(file, is_rtree_estimate)) {
+    if (picket_has_statement(file, is_rtree_estimate)) {
         if (picket_notify_hidden_rollback != NULL &&
             file->vfs->sqlite.txn_state(*file->connection, NULL) == ABI_TXN_WRITE) {
             picket_notify_hidden_rollback(*file->connection);
@@ -121,14 +122,16 @@ int picket_convert_failure(picket_file *file, int operation, int code) {
         file->vfs->sqlite.interrupt(*file->connection);
         return code;
     }
-    if (has_statement(file, is_schema_query) && configure_writable_schema(file, -1)) {
+    if (picket_has_statement(file, is_schema_query) && configure_writable_schema(file, -1)) {
         return ABI_IOERR_NOMEM; // After another code, SQLite would keep a part of the schema.
     }
-    if (has_statement(file, is_fts3_content_scan) && has_statement(file, is_integrity_check)) {
+    if (picket_has_statement(file, is_fts3_content_scan) &&
+        picket_has_statement(file, is_integrity_check)) {
         file->vfs->sqlite.interrupt(*file->connection); // Its verdict would be wrong.
-    } else if (!has_statement(file, ignores_errors) && !reports_errors_as_rows(file)) {
+    } else if (!picket_has_statement(file, ignores_errors) && !reports_errors_as_rows(file)) {
         file->needs_schema_reset |=
-            has_statement(file, is_blob) && has_statement(file, is_running_write) &&
+            picket_has_statement(file, is_blob) &&
+            picket_has_statement(file, picket_is_running_write) &&
             file->vfs->sqlite.txn_state(*file->connection, picket_find_schema(file)) !=
                 ABI_TXN_NONE;
         return code;
@@ -151,6 +154,7 @@ static bool may_be_nested(const picket_call *call) {
     case OP_GET_SIZE:
     case OP_START_TRANSACTION:
     case OP_CHECK_HANDOVER:
+    case OP_AWAIT_SNAPSHOT:
     case OP_OPEN_WAL:
     case OP_LOCK_INDEX:
         return true;

@@ -20,6 +20,10 @@ static int check_connection(picket_file *file) {
 // arguments are the result, the name and the value of a PRAGMA statement.
 int picket_handle_pragma(picket_file *file, char **arguments) {
     char *name = arguments[1], *value = arguments[2];
+    int await_code = picket_await_counter(file, name);
+    if (await_code != ABI_OK) {
+        return await_code;
+    }
     if (strcasecmp(name, "journal_mode") == 0 && value != NULL && value[0] != '\0' &&
         strncasecmp(value, "off", strlen(value)) == 0) {
         // SQLite treats an unknown mode as a query, and so answers with the mode in force.

@@ -73,7 +73,9 @@ static int begin_read(picket_file *file) {
         uint32_t frame_count = file->state->snapshot.frame_count;
         STORE(file->state->claims.read_mark,
               backfill_count == frame_count ? MAIN_FILE_MARK : (int32_t)frame_count);
-        code = picket_check_handover(file);
+        if ((code = picket_check_handover(file)) == ABI_OK) {
+            code = picket_await_prepared_counters(file);
+        }
         file->wal->is_relocking = has_changed && code == ABI_OK;
     }
     if (code != ABI_OK) {
