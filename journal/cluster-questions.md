@@ -25,3 +25,15 @@ On one machine all nodes share a disk, which [limits both the load and a rebuild
 | 2 | [Ten nodes and a lost rack](rebuilds.md#racks) | The report lacked the rebuild's rate, and now has it |
 | 3 | Six nodes in three zones, pools of 8, without group commit or delay | Plans lacked zones and pools. Three databases now kept 400 commits/s each while a zone's nodes were down, and were verified |
 | 4 | `SIGKILL` for three of five storage machines, with two of three monitors, and a start by hand after 3 s | No commit failed, and 20 of 20 databases were verified |
+| 4 | `SIGKILL` for all six storage machines and all monitors at `5bd6c0af`, on tmpfs at 500 commits/s, and a start after 1 s | No commit failed, the p99.9 was 3.5 s, and 10 of 10 databases were verified. A kill keeps unflushed writes, so this does not answer the question |
+
+## Not run for release 0.3.0
+
+The time ended before a cluster was started, so all four questions remain open. The available machines have 32 GiB of disk, of which 8 GiB can lose unflushed writes, and a round trip of at least 2 ms.
+That corrects the sizes above. These too are estimates.
+
+| Question | Wrong guess | Corrected plan |
+|---|---|---|
+| 1 | 1,596 databases of 1 GB need 960 GB on each node. About 20 fit, and at 10 ms a commit they offer only 2,000 commits/s | 5 storage and 5 application machines of 8 cores. One run with `--databases 20 --rows 4600000` for the cost of a commit, and one with `--databases 1000 --rows 92000` for the rate |
+| 2 | The default rows need 40 GB on each node | `--rows 115000 --memory-budget-mib 51`, which gives 10 GB, with `write_buffer_mib` 12.4 and `read_cache_mib` 380 |
+| 4 | That the pools of question 3 suffice. Their verification fails if a commit that returned an error was stored | The machines of question 3, with `large --databases 100 --processes 2 --rows 23000` beside the pools |
