@@ -656,3 +656,60 @@ The time to an open counts from the owner's own fault.
 ## Earlier differential runs
 
 On SQLite 3.54.1, all 624 seeds of 25 minutes pass at `74a69f4`, and 498 further ones at `bd1d3fb`.
+
+## The check of release 0.3.0's features together
+
+Sharing, group commit, the disk cache, zones, limits and backups had each been tested mostly alone. This check used them all on one cluster.
+Its recorder and checker were written separately from `test/fault`, in Python, and are not in the repository.
+
+### Method
+
+| Part | Setting |
+|---|---|
+| Cluster | 6 or 7 nodes and 3 monitors in three zones, a 3 s lease, 1 to 8 shards, write buffers of 4 or 16 MiB, on tmpfs and five cores |
+| Data | Six databases of about 8 MiB, in WAL and rollback modes, with three page sizes. One has a size limit that changes every 12 s, and one a write rate |
+| Writers | Two competing hosts with `share=host` and three workers each, two of them with `reacquire=1`. Short jobs use `takeover=1`, also from a third host without an agent. Three quarters of the connections have `group_commit=1` |
+| Caches | Memory budgets of 4 to 24 MiB, and disk caches of 12 to 32 MiB |
+| Readers | Two `mode=ro` processes, exports, snapshots, and restores to random times from two backup services |
+| Server faults, for 270 s | A node, a zone or all but two nodes are killed, paused or cut off with nftables. A node is wiped, restored or killed repeatedly. Monitors are killed, paused, cut off or wiped. All servers are killed |
+| Client faults, at the same time | Workers, agents, hosts and backup services are killed or paused. Hosts and services are cut off |
+| Afterwards | The manual's procedure for restored disks, then `node abandon` for three or four disks lost under load, then `backup restore --all` into a new cluster |
+
+Each transaction stores its ID, which determines its rows' content, and records the ID that it has read. The record is thus a tree of states, and the checker computes the content of each.
+
+| Promise | The run fails if |
+|---|---|
+| P1 | The acknowledged commits are not on one path of the tree. That path starts again after an accepted loss |
+| P2 | Two hosts commit in one epoch, or a commit is applied that was submitted after a later epoch had committed |
+| P3, readers, group commit | A read has wrong rows, is older than an earlier result, or fails `integrity_check`. A read transaction or a successful empty `COMMIT` has seen a discarded commit. A failed commit appears after an owner's read without it |
+| P4 | A commit with `SQLITE_BUSY` or `SQLITE_FULL` is applied, an error has an undocumented code, or a transaction exceeds the lease plus 45 s |
+| P5, zones | A database has no commit for the lease plus 30 s outside outages, or none during the 16 s without a zone |
+| P6 | A commit succeeds while only two nodes are reachable |
+| Size limit | A commit grows the file beyond the limit |
+| Backup | A restore has a discarded commit or one after `--at`. Within a listed interval, it lacks a commit that is older than 1 s plus twice the duration of nearby faults. The last restore lacks any commit |
+| Restored disks | An undamaged database lacks a commit from before the disk snapshots, or any commit if only two disks were restored |
+
+After each run, the checker got 13 altered copies of the record, such as with a lost commit, a stale read or a late restore. It reported the expected violation for each.
+
+### Results
+
+| Commit | Acknowledged commits | Unknown outcomes, and of those stored | Changes of the writing host | Restores | Longest time without a commit | Violations |
+|---|---|---|---|---|---|---|
+| `2dba3c4` | 103,328 | 41, 17 | 207 | 170 | 6.6 s | 0 |
+| `2dba3c4` | 108,632 | 25, 9 | 184 | 160 | 6.9 s | 0 |
+| `5bd6c0a` | 97,274 | 40, 17 | 175 | 198 | 6.8 s | 0 |
+| `2ea687c` | 180,723 | 18, 6 | 195 | 179 | 6.1 s | 0, but **a monitor exited** |
+
+A second run at `5bd6c0a` does not count: the last run had the same seed, and overwrote its result before I had read it.
+The longest transaction took 39 s. The check omits power losses, full disks, S3 and the Go driver, and does not measure the write rate. It ran before `676048f`.
+
+### Findings
+
+Neither is fixed, and neither has a test.
+
+**A replaced monitor exited at its first start,** in one of four replacements. The leader had removed the predecessor and added the new member.
+etcd's `bootstrapExistingClusterNoWAL` then fetched the member list from the first peer that answered, and got one with only two members. That peer was probably a follower that had not yet applied the addition.
+The next start joined. A fix would repeat the admission and the start while the directory is still empty.
+
+**The status called two empty disks old.** Both nodes had been restored earlier in that run, a rehearsal at `a8f679b`, and were wiped later.
+`hasOldDisk` counts the earlier record whenever a group waits for the node. The warning then suggests `accept-old-disk`; `node abandon` worked as documented.
