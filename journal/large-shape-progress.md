@@ -116,7 +116,7 @@ There were 2.8 records for each commit, so groups hardly formed, probably becaus
 
 ## Release 0.3.0
 
-[The manual](../docs/performance.md) has the tables. Its quarter-size variants are from `a8f679b9`. `threads`, `processes`, the request loop, the distant pool, the faults and the backup are from `46ba69fb`.
+[The manual](../docs/performance.md) has the tables. Its full large shape, cached shapes and pools are from `5bd6c0af`, before the fix of group commit's counters. Its quarter-size variants are from `a8f679b9`. `threads`, `processes`, the request loop, the distant pool, the faults and the backup are from `46ba69fb`.
 
 The full shape on idle EPYC VMs, with one VM for each pair of versions. The first pair has only two runs of 0.2.1.
 
@@ -126,6 +126,10 @@ The full shape on idle EPYC VMs, with one VM for each pair of versions. The firs
 | | 0.2.1 | 13,500, 14,800 | 10.5, 9.57 | 269, 249 | 347, 329 | 7,390, 7,440 |
 | 50 commits/s each | `90bcacbe` | 3,300 | 5.37 (4.56-5.67) | 497 (486-511) | 437 (421-457) | 13,100 (13,000-14,000) |
 | | 0.2.1 | 3,300 | 7.05, 6.91 | 545, 558 | 528, 557 | 12,500, 12,400 |
+| Closed loop | `5bd6c0af` | 22,400 (21,800-22,400) | 5.31 (5.24-5.64) | 169 (167-173) | 247 (246-252) | 6,940 (6,880-6,960) |
+| | 0.2.1 | 15,400 (15,000-15,600) | 9.44 (9.18-9.57) | 243 (240-251) | 319 (318-327) | 7,580 (7,560-7,640) |
+| 50 commits/s each | `5bd6c0af` | 3,290 (3,290-3,300) | 4.29 (4.13-4.55) | 484 (478-495) | 418 (414-429) | 13,400 (13,400-13,700) |
+| | 0.2.1 | 3,300 (3,300-3,310) | 6.39 (6.06-6.46) | 543 (542-545) | 536 (532-542) | 13,100 (12,800-13,400) |
 
 - **Batching explains half of the result.** With one process for each database, the nodes read 4.3 packets per commit instead of 0.9, and storage CPU doubles. That variant also loses the batching of records.
 - The disk cache removes 38% of the block reads, but only 9% of the storage CPU, which is within the range of the runs without it.
@@ -133,9 +137,12 @@ The full shape on idle EPYC VMs, with one VM for each pair of versions. The firs
 - The quarter-size shape costs more than the full one, so its variants compare only with each other. The third run with 66 processes was skipped for lack of time.
 - `cold` no longer regresses at `46ba69fb`: 2,289 (2,208-2,303) reads/s against 2,132 (2,123-2,158).
 - In the three rounds of `46ba69fb`, of 150 s each, the VM's processors waited 185, 137 and 48 s for the host. Only the third shows a usual p99: a pause changed it by 0.91 times, a kill by 1.34, and the backup by 1.91.
+- In the cached suite of `5bd6c0af` they waited 24, 221 and 491 s, and 435, 297 and 498 s with 0.2.1. [The earlier suite](#the-cached-shapes) is the fairer comparison. In the large suite they waited at most 5 s.
 - After 21 s the backup service had made 721 to 772 passes for 1,596 databases, so its lag was still growing. It counted one failure in the third run, whose cause was not recorded.
 
 ## Open
 
+- A saturated serial pool on tmpfs has 0.53 of 0.2.1's rate. The [shorter turns](lock-queue.md) that doubled it on four cores gave 2,242 commits/s on 32, against 2,189 before them on another VM.
+- At 50 commits/s, the large shape writes 2.5% more bytes per commit than 0.2.1.
 - The p99 of `processes` was 72, 14 and 49 ms, against 20, 29 and 22 in 0.2.1, and its storage CPU is 8% higher. Longer runs must decide whether the tail regressed.
 - Not measured on an idle machine: the variants at full size, the run of 30 minutes, a database of 15 GB, the backup after its first passes, a runaway tenant, and the peers.
