@@ -699,15 +699,19 @@ After each run, the checker got 13 altered copies of the record, such as with a 
 | `2dba3c4` | 108,632 | 25, 9 | 184 | 160 | 6.9 s | 0 |
 | `5bd6c0a` | 97,274 | 40, 17 | 175 | 198 | 6.8 s | 0 |
 | `2ea687c` | 180,723 | 18, 6 | 195 | 179 | 6.1 s | 0, but **a monitor exited** |
+| `062264d` | 86,407 | 24, 12 | 114 | 155 | 3.5 s | 0 |
 
-A second run at `5bd6c0a` does not count: the last run had the same seed, and overwrote its result before I had read it.
-The longest transaction took 39 s. The check omits power losses, full disks, S3 and the Go driver, and does not measure the write rate. It ran before `676048f`.
+The run at `062264d` tested the release's last changes, with 180 s of faults, no `VACUUM`, and neither procedure for lost disks. Its jobs had up to 30 connections to a database, and half of them exited without closing those. Half of the workers had `GOMAXPROCS=1`.
+Each of 33,110 transactions that read only `page_count` and `freelist_count` got the values of a stored commit.
+
+A second run at `5bd6c0a` does not count: the run at `2ea687c` had the same seed, and overwrote its result before I had read it.
+The longest transaction took 39 s. The check omits power losses, full disks, S3 and the Go driver, and does not measure the write rate.
 
 ### Findings
 
 Neither is fixed, and neither has a test.
 
-**A replaced monitor exited at its first start,** in one of four replacements. The leader had removed the predecessor and added the new member.
+**A replaced monitor exited at its first start,** in one of five replacements. The leader had removed the predecessor and added the new member.
 etcd's `bootstrapExistingClusterNoWAL` then fetched the member list from the first peer that answered, and got one with only two members. That peer was probably a follower that had not yet applied the addition.
 The next start joined. A fix would repeat the admission and the start while the directory is still empty.
 
