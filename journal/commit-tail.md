@@ -89,3 +89,25 @@ None is kept. Spinning takes 50 to 110 µs off a flush, but occupies most of a c
 
 - A node whose write buffer is full probably collects after a fifth of its heap: `server` went from one collection a second to seven. More garbage would take at most 3% off the p99 from BEGIN, for 200 MB on each node.
 - I/O priorities. The disk has about ten requests in a queue of 256, so the kernel's scheduler has nothing to reorder. Nothing gives the log priority on a saturated disk.
+
+## Open: the bytes written at a low rate
+
+At 50 commits/s the large shape's disk gets 13,061 bytes per commit at `90bcacbe`, and 12,440 in release 0.2.1. That is neither explained nor fixed.
+
+These are the nodes' own counters, per commit, from one run of each version on four cores of a saturated machine. The shape had the same budgets and 66 databases,
+but only 30,000 rows each, so its folds differ. It ran for 25 s at 50 commits/s, after 12 s of a closed loop.
+
+| Source | 0.2.1 | `a8f679b9` |
+|---|---|---|
+| Commit log, with padding and zeroing | 7,133 | 7,357 |
+| Of that, copies by its compaction | 286 | 413 |
+| Shard log | 904 | 513 |
+| Shard files | 1,256 | 783 |
+| Run files | 91 | 199 |
+| All bytes | 9,384 | 8,851 |
+| Flushes of the commit log | 1.48 | 1.56 |
+
+The total does not rise at this size, but the commit log's bytes and flushes do. Its compaction copies less than one byte per commit in the closed loop.
+At the low rate, padding counts as dead bytes, so it copies records that the next checkpoint would free. Later checkpoints probably cause the additional copies.
+
+The copies grew by 127 bytes, a fifth of the full shape's difference. The rest could be in the folds of larger shards, or in the file system's metadata, which these counters omit.
