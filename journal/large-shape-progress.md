@@ -143,6 +143,6 @@ The full shape on idle EPYC VMs, with one VM for each pair of versions. The firs
 ## Open
 
 - A saturated serial pool on tmpfs has 0.53 of 0.2.1's rate. The [shorter turns](lock-queue.md) that doubled it on four cores gave 2,242 commits/s on 32, against 2,189 before them on another VM.
-- At 50 commits/s, the large shape writes 2.5% more bytes per commit than 0.2.1.
+- At 50 commits/s, the large shape writes 2.7% more bytes per commit than 0.2.1.
 - The p99 of `processes` was 72, 14 and 49 ms, against 20, 29 and 22 in 0.2.1, and its storage CPU is 8% higher. Longer runs must decide whether the tail regressed.
 - Not measured on an idle machine: the variants at full size, the run of 30 minutes, a database of 15 GB, the backup after its first passes, a runaway tenant, and the peers.
