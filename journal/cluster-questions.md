@@ -37,3 +37,11 @@ That corrects the sizes above. These too are estimates.
 | 1 | 1,596 databases of 1 GB need 960 GB on each node. About 20 fit, and at 10 ms a commit they offer only 2,000 commits/s | 5 storage and 5 application machines of 8 cores. One run with `--databases 20 --rows 4600000` for the cost of a commit, and one with `--databases 1000 --rows 92000` for the rate |
 | 2 | The default rows need 40 GB on each node | `--rows 115000 --memory-budget-mib 51`, which gives 10 GB, with `write_buffer_mib` 12.4 and `read_cache_mib` 380 |
 | 4 | That the pools of question 3 suffice. Their verification fails if a commit that returned an error was stored | The machines of question 3, with `large --databases 100 --processes 2 --rows 23000` beside the pools |
+
+## Results on separate machines
+
+Questions 3 and 4 ran once. Questions 1 and 2 have not run.
+
+- **Question 3: no.** Pools made 375 commits/s in health, and 332 and 303 through the loss of a zone, without an error. 19 of 20 databases were verified. The other looks like a race of the checker at the open, which is not proven.
+- **Question 4: no loss was seen** in five power losses, three of all nodes and two of four of the six. All 100 databases with one connection were verified.
+  The 10 pools are unverified: each holds 1 to 6 more commits than were acknowledged, and the checker cannot resolve their 80 commits of unknown outcome.
