@@ -17,3 +17,7 @@ The generator checks counters to be sure that each kind of data is present.
 
 The first archive had 715 KB and expanded to 389 MiB, nearly all preallocated log segments. With holes in place of
 zeros and 3,000 rows instead of 20,000 it has 130 KB.
+
+The fixture of release 0.3.0 was written by the programs of `35f76b0e`, before any fix changed a format. It adds zones, a limit and two backups, each with full and
+incremental points, a snapshot, a deleted database and commits that are only in the log. The encrypted one has a constant secret, which protects nothing. A service sorts
+its log into segments only after five minutes, so the fixture has bundles alone. A first draft with three monitors had failed, probably on their stored addresses; this one keeps a single monitor.

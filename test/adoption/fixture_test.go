@@ -1,6 +1,7 @@
 package adoption
 
 import (
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
@@ -22,8 +23,8 @@ import (
 
 var fixtureRelease = flag.String("fixture", "", "write the data directory of this `release` to testdata")
 
-// A fixture holds the servers' data directories, the authority's certificate, and
-// manifestName. It has no key and no configuration: the test creates those.
+// A fixture holds the servers' data directories, the authority's certificate,
+// manifestName, and backups if that lists any. It has no key and no configuration: the test creates those.
 const manifestName = "manifest.json"
 
 type fixtureManifest struct {
@@ -32,6 +33,9 @@ type fixtureManifest struct {
 	RowCounts map[string]int `json:"row_counts"`
 	// SnapshotRowCounts is RowCounts for URIs that name a snapshot.
 	SnapshotRowCounts map[string]int `json:"snapshot_row_counts,omitempty"`
+	BackupStates      []backupState  `json:"backup_states,omitempty"`
+	// Limits is the output of `picket limit list --json`.
+	Limits json.RawMessage `json:"limits,omitempty"`
 }
 
 func runTar(t *testing.T, arguments ...string) {
@@ -60,6 +64,13 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				expectEqual(t, "content of "+name, client.MustExecute(selectRows), formatRows(rowCount))
 				client.MustExecute(insertRows(rowCount+1, rowCount+1))
 				client.MustClose()
+				manifest.RowCounts[name]++
+			}
+			if manifest.Limits != nil {
+				require.JSONEq(t, string(manifest.Limits), string(cluster.MustRunPicket("limit", "list", "--json")))
+			}
+			if manifest.BackupStates != nil {
+				checkFixtureBackups(t, cluster, manifest)
 			}
 			for uri, rowCount := range manifest.SnapshotRowCounts {
 				expectEqual(t, "content of "+uri, executeOnce(cluster, uri, selectRows), formatRows(rowCount))
@@ -94,6 +105,9 @@ func extractFixture(t *testing.T, path string) (*harness.Cluster, *fixtureManife
 		server.Wipe()
 		require.NoError(t, os.Rename(filepath.Join(directory, server.Name), server.GetPath("")))
 	}
+	if manifest.BackupStates != nil {
+		require.NoError(t, os.Rename(filepath.Join(directory, fixtureBackupsName), filepath.Join(cluster.Directory, fixtureBackupsName)))
+	}
 	// The first certificate identifies the cluster, also after it has expired.
 	authorityPath := cluster.LoadClientConfig().AuthorityFile
 	writeFile(t, authorityPath, readFile(t, filepath.Join(directory, filepath.Base(authorityPath)))+readFile(t, authorityPath))
@@ -105,12 +119,15 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("-fixture is not set")
 	}
 	manifest := fixtureManifest{
-		ClusterFlags: []string{"--nodes", "5", "--monitors", "1", "--groups", "4", "--shards", "2", "--stripe-size", "64KiB", "--lease", "2s"},
+		ClusterFlags: []string{"--nodes", "5", "--monitors", "1", "--groups", "4", "--shards", "2", "--stripe-size", "64KiB", "--lease", "2s", "--zones", "3"},
 		RowCounts:    map[string]int{"folded": 3000, "unfolded": 210, "wal": 220, "log": 230, "chunks": 1500},
 	}
 	cluster := harness.StartCluster(t, manifest.ClusterFlags...)
 	names := slices.Sorted(maps.Keys(manifest.RowCounts))
 	writeSnapshotAndClone(t, cluster, &manifest)
+	writeBackups(t, cluster, &manifest)
+	cluster.MustRunPicket("limit", "set", fixtureBackupPrefix, "--max-size", "1GiB", "--max-write-rate", "50MiB")
+	manifest.Limits = cluster.MustRunPicket("limit", "list", "--json")
 	for _, name := range append(names, "deleted") {
 		client := cluster.StartClient(harness.Driver, name)
 		if name == "wal" {
@@ -166,6 +183,9 @@ func archiveFixture(t *testing.T, cluster *harness.Cluster, manifest *fixtureMan
 	}
 	for _, server := range listServers(cluster) {
 		arguments = append(arguments, server.Name)
+	}
+	if manifest.BackupStates != nil {
+		arguments = append(arguments, fixtureBackupsName)
 	}
 	require.NoError(t, errors.Join(config.Save(filepath.Join(cluster.Directory, manifestName), manifest), os.MkdirAll(filepath.Dir(path), 0o755)))
 	// Most of a log segment is preallocated zeros.
