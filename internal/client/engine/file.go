@@ -230,6 +230,10 @@ func (f *file) beginTransaction() error {
 	if f.claims.Level.Load() != engineabi.SQLiteLockExclusive {
 		return errUnlocked
 	}
+	// The glue takes the lock with an atomic of C. Only this load shows the race detector that it follows the previous writer's release.
+	if lock := f.database.locks.Writer.Load(); lock == 0 || lock/engineabi.HolderUnit != f.state.Holder {
+		return fmt.Errorf("connection %d writes, but the lock word is %d: repeat the transaction", f.state.Holder, lock)
+	}
 	if err := f.awaitPendingCommits(false); err != nil {
 		return err
 	}
