@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -40,6 +41,9 @@ func (s *stream) convertFramesLocked(buffer *[]byte) {
 		payload := s.owner.createOutgoingPayload()
 		next, err := reader.readFrame(source, nil)
 		if err == nil && next.requestID == historyFrameID {
+			if s.version.HasHistories() {
+				converted = appendFrame(converted, historyFrameID, encodedPayload(next.payload), s.version)
+			}
 			continue
 		}
 		if err == nil {
@@ -53,3 +57,9 @@ func (s *stream) convertFramesLocked(buffer *[]byte) {
 	}
 	*buffer = append((*buffer)[:0], converted...)
 }
+
+// encodedPayload is the payload of a frame that every version encodes in the same way. It cannot be decoded.
+type encodedPayload []byte
+
+// CodeFields implements codec.Value.
+func (p encodedPayload) CodeFields(c *codec.Codec) { c.AppendEncoded(p) }

@@ -94,3 +94,14 @@ func TestServerEncodesTheVersionOfAnOlderClient(t *testing.T) {
 	_, payload := client.receiveFrame()
 	require.Equal(t, codec.AppendVersion(nil, &wire.Reply{Body: message}, codec.Version(wire.MinProtocolVersion)), payload)
 }
+
+func TestServerAnnouncesItsHistoryToAClientOfVersion4(t *testing.T) {
+	const version = 4
+	f := newFixture(t)
+	_, endpoint := f.startHistoryServer(createHistory(1, 300))
+	client := f.dialTLS(endpoint, wire.ProtocolVersion(version).String())
+	client.writeBytes([]byte{byte(transport.ClassControl)})
+	client.readBytes(1)
+	client.sendFrame(1, codec.AppendVersion(nil, &wire.Request{Body: &wire.GetMap{}}, version))
+	client.requireAnnouncement(createHistory(1, 300))
+}
