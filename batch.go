@@ -71,18 +71,9 @@ func (c *Conn) shiftErrorOffset(ctx context.Context, tail string, offset int, er
 	return cmp.Or(shiftedError, err)
 }
 
-// endFailedBatch rolls back the transaction of a query that has started in autocommit mode, if err is SQLITE_IOERR. SQLite does
-// that for a failed step, but not for a failed load of the schema. The pool's next user would write into that transaction.
-func (c *Conn) endFailedBatch(wasAutoCommit bool, err error) {
-	if sqliteError, _ := errors.AsType[sqlite3.Error](err); wasAutoCommit && sqliteError.Code == sqlite3.ErrIoErr {
-		c.hasFailedTransaction = true
-		_ = c.endFailedTransaction() // The caller returns err. The next statement repeats the attempt.
-	}
-}
-
 func (s *statement) executeAndClose(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
-	defer func() { _ = s.Close() }() // ExecContext has reset it, and returned that result.
-	return s.ExecContext(ctx, arguments)
+	defer func() { _ = s.Close() }() // executeStatement has reset it, and returned that result.
+	return s.executeStatement(ctx, arguments)
 }
 
 // selectArguments returns what mattn/go-sqlite3 binds to one statement of a batch: arguments[start:end], and all other named ones.

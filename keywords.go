@@ -25,10 +25,16 @@ func skipSeparators(query string) string {
 	}
 }
 
-// startsWithRelease is exact for a valid statement, because no other one starts with those letters.
-func startsWithRelease(query string) bool {
+// startsWithKeyword is exact for a valid statement and a keyword that is no prefix of another first keyword.
+func startsWithKeyword(query, keyword string) bool {
 	query = skipSeparators(query)
-	return len(query) >= len(releaseKeyword) && strings.EqualFold(query[:len(releaseKeyword)], releaseKeyword)
+	return len(query) >= len(keyword) && strings.EqualFold(query[:len(keyword)], keyword)
+}
+
+func startsWithRelease(query string) bool { return startsWithKeyword(query, releaseKeyword) }
+
+func startsWithCommit(query string) bool {
+	return startsWithKeyword(query, "COMMIT") || startsWithKeyword(query, "END")
 }
 
 // queryKind is what the text of a valid query proves about sqlite3_stmt_readonly.

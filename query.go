@@ -6,6 +6,8 @@ import (
 	"database/sql/driver"
 	"errors"
 	"math"
+	"runtime"
+	"strings"
 	"time"
 
 	"github.com/mattn/go-sqlite3"
@@ -14,9 +16,19 @@ import (
 // interruptInterval is the time between two interrupts of one write. SQLite ignores one that precedes the first step.
 const interruptInterval = 10 * time.Millisecond
 
+// maxCallerCount exceeds the number of frames from isInQueryRow to a method of database/sql.
+const maxCallerCount = 48
+
+// ErrResultDiscarded is the error of QueryRowContext for a write that is committed, if its context has ended meanwhile.
+// database/sql returns no row after the end of a context.
+var ErrResultDiscarded = errors.New("picket: the write is committed, but its context has ended before its row was read")
+
 // QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
-func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (rows driver.Rows, err error) {
-	defer func(wasAutoCommit bool) { c.endFailedBatch(wasAutoCommit, err) }(c.AutoCommit())
+func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Rows, error) {
+	return runCall(c, func() (driver.Rows, error) { return c.queryBatch(ctx, query, arguments) })
+}
+
+func (c *Conn) queryBatch(ctx context.Context, query string, arguments []driver.NamedValue) (rows driver.Rows, err error) {
 	// Only SQLiteConn.QueryContext uses the statement cache, but it does not say whether the statement writes.
 	if kind := classifyQuery(query); kind != unknownQuery && !c.needsGuard(query) {
 		if kind == readQuery {
@@ -35,7 +47,7 @@ func (c *Conn) QueryContext(ctx context.Context, query string, arguments []drive
 			_ = last.Close()
 		}
 	}()
-	result, err := last.QueryContext(ctx, lastArguments)
+	result, err := last.queryStatement(ctx, lastArguments)
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +56,21 @@ func (c *Conn) QueryContext(ctx context.Context, query string, arguments []drive
 	return guarded, nil
 }
 
-func (s *statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (rows driver.Rows, err error) {
+func (s *statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (driver.Rows, error) {
+	return runCall(s.connection, func() (driver.Rows, error) { return s.queryStatement(ctx, arguments) })
+}
+
+func (s *statement) queryStatement(ctx context.Context, arguments []driver.NamedValue) (rows driver.Rows, err error) {
 	startQuery := func(ctx context.Context) (driver.Rows, error) { return s.SQLiteStmt.QueryContext(ctx, arguments) }
 	err = s.runGuarded(func() error {
-		if s.Readonly() {
+		switch {
+		case (s.isCommit || s.isRelease) && ctx.Err() == nil: // mattn/go-sqlite3 would return the error of ctx after the commit.
+			if rows, err = startQuery(context.Background()); err == nil {
+				rows, err = s.connection.checkResultDelivery(ctx, rows)
+			}
+		case s.Readonly():
 			rows, err = startQuery(ctx)
-		} else {
+		default:
 			rows, err = s.connection.queryWrite(ctx, startQuery)
 		}
 		return err
@@ -91,7 +112,31 @@ func (c *Conn) queryWrite(ctx context.Context, startQuery func(context.Context) 
 	if rows.endError == nil {
 		c.streamedWrites = append(c.streamedWrites, rows)
 	}
+	return c.checkResultDelivery(ctx, rows)
+}
+
+// checkResultDelivery returns rows, those of a statement that may have committed, or ErrResultDiscarded.
+func (c *Conn) checkResultDelivery(ctx context.Context, rows driver.Rows) (driver.Rows, error) {
+	if ctx.Err() != nil && c.AutoCommit() && isInQueryRow() {
+		_ = rows.Close() // Its statement has ended.
+		return nil, ErrResultDiscarded
+	}
 	return rows, nil
+}
+
+// isInQueryRow reports whether a QueryRowContext of database/sql has called the driver. Its Scan would return the
+// error of an ended context, whereas the success of QueryContext shows the commit.
+func isInQueryRow() bool {
+	var addresses [maxCallerCount]uintptr
+	frames := runtime.CallersFrames(addresses[:runtime.Callers(0, addresses[:])])
+	for hasMore := true; hasMore; {
+		var frame runtime.Frame
+		frame, hasMore = frames.Next()
+		if strings.HasPrefix(frame.Function, "database/sql.") && strings.HasSuffix(frame.Function, ".QueryRowContext") {
+			return true
+		}
+	}
+	return false
 }
 
 // interruptOnCancel interrupts the statements of c from the end of ctx until the call of stopInterrupts.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
-	"fmt"
 
 	"github.com/mattn/go-sqlite3"
 )
@@ -15,6 +14,7 @@ type statement struct {
 	*sqlite3.SQLiteStmt
 	connection *Conn
 	isRelease  bool
+	isCommit   bool
 }
 
 func (s *statement) Close() error {
@@ -22,7 +22,11 @@ func (s *statement) Close() error {
 	return s.SQLiteStmt.Close()
 }
 
-func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (result driver.Result, err error) {
+func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
+	return runCall(s.connection, func() (driver.Result, error) { return s.executeStatement(ctx, arguments) })
+}
+
+func (s *statement) executeStatement(ctx context.Context, arguments []driver.NamedValue) (result driver.Result, err error) {
 	err = s.runGuarded(func() error {
 		result, err = s.SQLiteStmt.ExecContext(ctx, arguments)
 		return err
@@ -31,8 +35,11 @@ func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedVal
 }
 
 // ExecContext implements driver.ExecerContext.
-func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (_ driver.Result, err error) {
-	defer func(wasAutoCommit bool) { c.endFailedBatch(wasAutoCommit, err) }(c.AutoCommit())
+func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
+	return runCall(c, func() (driver.Result, error) { return c.executeBatch(ctx, query, arguments) })
+}
+
+func (c *Conn) executeBatch(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
 	if !c.needsGuard(query) {
 		return c.SQLiteConn.ExecContext(ctx, query, arguments)
 	}
@@ -41,14 +48,6 @@ func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver
 		return nil, err
 	}
 	return last.executeAndClose(ctx, arguments)
-}
-
-// BeginTx implements driver.ConnBeginTx.
-func (c *Conn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
-	if err := c.endFailedTransaction(); err != nil {
-		return nil, err
-	}
-	return c.SQLiteConn.BeginTx(ctx, options)
 }
 
 // runGuarded calls run, which executes s. It ends the two states in which SQLite would accept a write and not commit it.
@@ -68,17 +67,6 @@ func (s *statement) runGuarded(run func() error) error {
 		_ = c.endFailedTransaction() // err must keep its type. The next statement repeats the attempt.
 	}
 	return err
-}
-
-// endFailedTransaction fails if an authorizer or an interrupt prevents the ROLLBACK.
-func (c *Conn) endFailedTransaction() error {
-	if c.hasFailedTransaction && !c.AutoCommit() {
-		if _, err := c.Exec("ROLLBACK", nil); err != nil {
-			return fmt.Errorf("picket: roll back after a failed RELEASE or batch: %w", err)
-		}
-	}
-	c.hasFailedTransaction = false
-	return nil
 }
 
 // Prepare implements driver.Conn.
@@ -102,7 +90,7 @@ func (c *Conn) prepareStatement(ctx context.Context, query string) (*statement, 
 	if err != nil {
 		return nil, err
 	}
-	return &statement{prepared.(*sqlite3.SQLiteStmt), c, startsWithRelease(query)}, nil
+	return &statement{prepared.(*sqlite3.SQLiteStmt), c, startsWithRelease(query), startsWithCommit(query)}, nil
 }
 
 func (c *Conn) closeStatements() (err error) {
