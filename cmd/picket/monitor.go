@@ -45,7 +45,8 @@ data directory and run this command. Commits continue throughout. Run it too if
 					_, err := client.callLeader(command.Context(), request)
 					return err
 				}
-				restored, err := status.RestoreMap(command.Context(), client.network, client.settings.ListNodeEndpoints(), isForced, callLeader)
+				restored, err := status.RestoreMap(
+					command.Context(), client.network, client.settings.ListNodeEndpoints(), client.settings.ListMonitorEndpoints(), isForced, callLeader)
 				if err == nil {
 					command.Printf("Restored map version %d.\n", restored.Version)
 				}

@@ -112,7 +112,10 @@ func (m *Monitor) getReportLocked() wire.MonitorReport {
 	if m.leader == nil {
 		return wire.MonitorReport{}
 	}
-	return wire.MonitorReport{IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version, ConflictingNodes: m.leader.conflictingNodes}
+	return wire.MonitorReport{
+		IsLeader: true, HasMap: true, MapVersion: m.leader.current.Version,
+		ConflictingNodes: m.leader.conflictingNodes, ConflictingAddresses: m.leader.listConflictingAddresses(),
+	}
 }
 
 // GetStatus returns the cluster's status according to the heartbeats and the latest audit,

@@ -87,27 +87,40 @@ func (m *Monitor) advanceTick(ctx context.Context, l *leader) error {
 	return nil
 }
 
+type conflictingHeartbeat struct {
+	time    time.Time
+	address string
+}
+
 // checkPosition refuses the heartbeat of a node that conflicts with the leader.
-func (l *leader) checkPosition(report *wire.NodeReport, now time.Time) error {
+func (l *leader) checkPosition(heartbeat *wire.Heartbeat, now time.Time) error {
+	report := &heartbeat.Report
 	if l.current.History.CoversPosition(report.GetPosition()) {
 		return nil
 	}
 	// A later leader may have written that position. The next change asks the store.
-	l.needsPlan = l.needsPlan || l.conflictTimes[report.Node].IsZero()
-	l.conflictTimes[report.Node] = now
+	l.needsPlan = l.needsPlan || l.conflicts[report.Node].time.IsZero()
+	l.conflicts[report.Node] = conflictingHeartbeat{now, heartbeat.Address}
 	return fmt.Errorf("%w: %s is at history position %v, which the monitors at %v have not written; see `picket status`",
 		wire.StatusDenied, report.Node.GetName(), report.GetPosition(), l.current.GetPosition())
 }
 
 // isFrozen reports whether only a wire.RestoreMap may change the map.
-func (l *leader) isFrozen() bool { return len(l.conflictTimes) > 0 }
+func (l *leader) isFrozen() bool { return len(l.conflicts) > 0 }
 
 // listConflictingNodes forgets the nodes whose conflicting heartbeats have ended, and returns the others.
 func (l *leader) listConflictingNodes(now time.Time) []placement.NodeID {
-	maps.DeleteFunc(l.conflictTimes, func(_ placement.NodeID, heartbeatTime time.Time) bool {
-		return now.Sub(heartbeatTime) >= servertiming.LeaderSearchGap
+	maps.DeleteFunc(l.conflicts, func(_ placement.NodeID, heartbeat conflictingHeartbeat) bool {
+		return now.Sub(heartbeat.time) >= servertiming.LeaderSearchGap
 	})
-	return slices.Sorted(maps.Keys(l.conflictTimes))
+	return slices.Sorted(maps.Keys(l.conflicts))
+}
+
+func (l *leader) listConflictingAddresses() (addresses []string) {
+	for _, node := range l.conflictingNodes {
+		addresses = append(addresses, l.conflicts[node].address)
+	}
+	return addresses
 }
 
 // hasMissedRecovery reports whether m has given up the disk of the sender of report. Its heartbeat then only gets the map.
@@ -132,6 +145,10 @@ func (c *change) restoreMap(request *wire.RestoreMap) (*placement.Map, error) {
 	restored, err := (*placement.Map)(nil).ApplyServerUpdate(&request.Update)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
+	}
+	if restored.HasTimelines() && len(restored.History.Timelines) == 0 {
+		return nil, fmt.Errorf("%w: the map has cluster version %d but no history, which the command of release 0.2.1 omits; run the `picket` of the servers' release",
+			wire.StatusInvalid, restored.Settings.ClusterVersion)
 	}
 	if c.base.History.CoversPosition(restored.GetPosition()) {
 		return nil, fmt.Errorf("%w: the monitors hold map version %d, which is not older than the nodes' version %d; "+

@@ -32,8 +32,8 @@ type leader struct {
 	// history is that of current, and network sends requests under it.
 	history *placement.HistoryTracker
 	network transport.Network
-	// conflictTimes has the latest heartbeat of each node whose position current does not cover.
-	conflictTimes map[placement.NodeID]time.Time
+	// conflicts has the latest heartbeat of each node whose position current does not cover.
+	conflicts map[placement.NodeID]conflictingHeartbeat
 	// conflictingNodes lists those nodes once the store has confirmed that no other monitor leads.
 	conflictingNodes []placement.NodeID
 	needsPlan        bool
@@ -54,7 +54,7 @@ func newLeader(current *placement.Map, diskRecords wire.DiskRecords, options Opt
 		reports: status.Reports{}, updates: newUpdateCache(), window: updateWindow{transfers: map[placement.NodeID]transfer{}},
 		recoveries:          recoveryQueue{signal: make(chan struct{}, 1)},
 		areMonitorsUpgraded: options.AreMonitorsUpgraded, auditSignal: make(chan struct{}, 1),
-		history: history, network: transport.BindHistory(options.Network, history), conflictTimes: map[placement.NodeID]time.Time{},
+		history: history, network: transport.BindHistory(options.Network, history), conflicts: map[placement.NodeID]conflictingHeartbeat{},
 	}
 }
 
@@ -102,7 +102,7 @@ func (l *leader) startUpdate(report *wire.NodeReport, now time.Time) (*wire.MapU
 func (l *leader) recordHeartbeat(heartbeat *wire.Heartbeat, now time.Time) (needsStore bool, err error) {
 	report := &heartbeat.Report
 	// The disk positions of another history, and those of a disk that is given up, must change nothing.
-	if err := l.checkPosition(report, now); err != nil || hasMissedRecovery(l.current, report) {
+	if err := l.checkPosition(heartbeat, now); err != nil || hasMissedRecovery(l.current, report) {
 		return false, err
 	}
 	l.disks.recordHeartbeat(heartbeat)

@@ -298,6 +298,11 @@ func TestMonitorsThatLostTheMapWaitForRestore(t *testing.T) {
 		f.bootIDs[2]++
 		f.expectStatus(getNodePeer(2), f.createHeartbeat(2), wire.StatusNotLeader)
 		require.Equal(t, []placement.NodeID{1}, f.monitor.GetReport().ConflictingNodes)
+		require.Equal(t, []string{heartbeat.Address}, f.monitor.GetReport().ConflictingAddresses)
+		// The command of release 0.2.1 sends this.
+		withoutHistory := &wire.RestoreMap{Update: held.CreateUpdate(0)}
+		withoutHistory.Update.History = placement.History{Tick: held.Version}
+		f.expectStatus(getAdminPeer(), withoutHistory, wire.StatusInvalid)
 		f.expectStatus(getAdminPeer(), restore, wire.StatusOK)
 		time.Sleep(2 * servertiming.TickInterval)
 		f.expectStatus(getNodePeer(1), heartbeat, wire.StatusOK)

@@ -74,10 +74,10 @@ func (m *Monitor) runRecoveries(ctx context.Context, l *leader) {
 		var report *wire.RecoveryReport
 		var err error
 		if job != nil {
-			report, err = m.newAttempt(l).Run(ctx, &job.request)
+			report, err = m.newAttempt(l, &job.request).Run(ctx, &job.request)
 			m.logRecovery(&job.request, report, err)
 		} else if request := recovery.CreateMigrationRequest(current); request != nil {
-			report, err = m.newAttempt(l).MigrateLosses(ctx, request)
+			report, err = m.newAttempt(l, request).MigrateLosses(ctx, request)
 			m.logRecovery(request, report, err)
 		}
 		m.mutex.Lock()
@@ -106,7 +106,7 @@ func (m *Monitor) logRecovery(request *wire.Recover, report *wire.RecoveryReport
 	}
 }
 
-func (m *Monitor) newAttempt(l *leader) *recovery.Attempt {
+func (m *Monitor) newAttempt(l *leader, request *wire.Recover) *recovery.Attempt {
 	getMap := func() *placement.Map {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -125,5 +125,5 @@ func (m *Monitor) newAttempt(l *leader) *recovery.Attempt {
 			return nil, ctx.Err()
 		}
 	}
-	return &recovery.Attempt{ID: m.generateTimelineID(), Network: l.network, GetMap: getMap, ChangeMap: changeMap}
+	return &recovery.Attempt{ID: recovery.CreateAttemptID(request, m.generateTimelineID()), Network: l.network, GetMap: getMap, ChangeMap: changeMap}
 }

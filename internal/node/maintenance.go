@@ -61,7 +61,7 @@ func (n *Node) planMaintenanceLocked(index placement.GroupIndex) func() error {
 	row := clusterMap.Groups[index]
 	if _, isMember := row.FindMember(n.options.ID); !isMember {
 		if row.ChangeGeneration == 0 && (n.locks.GetCatchUpGeneration(index) > 0 || len(n.locks.ListDatabases(index)) > 0) {
-			return func() error { return n.dropGroup(index) }
+			return func() error { return n.dropGroup(clusterMap, row) }
 		}
 		return nil
 	}
@@ -113,13 +113,4 @@ func (n *Node) maintainGroup(index placement.GroupIndex) {
 			delay = min(2*delay, servertiming.MaxMaintenanceDelay)
 		}
 	}
-}
-
-// dropGroup deletes the lock objects of a group that the node has left, once its successor has caught up.
-func (n *Node) dropGroup(index placement.GroupIndex) error {
-	g := &n.groups[index]
-	g.mutex.Lock()
-	g.CatchUpGeneration, g.leases, g.awaitedNodes, g.merge = 0, nil, nil, nil
-	g.mutex.Unlock()
-	return n.locks.DropGroup(index)
 }

@@ -23,7 +23,8 @@ const (
 
 // omitReplicated removes from union the records that the node need not copy. Reading its headers has taken readDuration.
 func (c *logCopier) omitReplicated(ctx context.Context, database *logstore.Database, union *commitlog.Union, readDuration time.Duration) {
-	if !catchup.CanOmitReplicated(c.row) {
+	// Only the copies on members count.
+	if !catchup.CanOmitReplicated(c.row) || len(c.formerSources) > 0 {
 		return
 	}
 	if lastIndex := len(union.Entries) - 1; lastIndex >= 0 && !c.isCatchUp {

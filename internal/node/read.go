@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
@@ -46,10 +45,10 @@ func (n *Node) readDatabase(peer *transport.Peer, route *wire.Route, acceptsBlan
 
 // checkCopySource is checkSource for the request of another node; see wire.ListLocks.AcceptsBlank.
 func (n *Node) checkCopySource(index placement.GroupIndex, acceptsBlank bool) error {
-	if err := n.checkSource(index); !acceptsBlank || !errors.Is(err, wire.StatusBlank) {
-		return err
+	if acceptsBlank && n.isRegistered.Load() {
+		return nil
 	}
-	return nil
+	return n.checkSource(index)
 }
 
 func (v *voter) checkLogRead(route *wire.Route) error {

@@ -86,6 +86,11 @@ func (n *Node) requestMerge(row *placement.Group, request *wire.MergeLogs) error
 		g.merge = &logMerge{generation: request.Generation, sources: slices.DeleteFunc(row.ListLogHolders(), func(node placement.NodeID) bool {
 			return node == n.options.ID || !slices.Contains(request.Participants, node)
 		})}
+		for _, holder := range request.FormerHolders {
+			if holder.Group == row.Index && holder.Node != n.options.ID && !slices.Contains(g.merge.sources, holder.Node) {
+				g.merge.sources = append(g.merge.sources, holder.Node)
+			}
+		}
 	}
 	switch g.merge.isDue = !g.merge.isStored; {
 	case g.merge.isFinished || g.merge.isStored && !request.AwaitsVotes:

@@ -88,6 +88,9 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 	report.StoredGroupCount += uint32(len(n.repairer.ListStoredGroups()))
 	if includesGroups {
 		report.Groups, report.RemainingUnknownLease = n.reportGroups(clusterMap), n.getRemainingUnknownLease(clusterMap)
+		report.HasOldCopy = slices.ContainsFunc(report.Groups, func(group wire.GroupReport) bool {
+			return n.locks.GetCatchUpGeneration(group.Group) > 0 && n.disk.HasOldCopy(clusterMap, group.Group)
+		})
 	}
 	return report
 }

@@ -13,7 +13,7 @@ func (n *Node) surveyDisk(request *wire.SurveyDisk) (page *wire.DiskSurvey, err 
 	if !n.isRegistered.Load() || !n.hints.IsLoaded() {
 		return nil, fmt.Errorf("%w: it is starting", wire.StatusNotReady)
 	}
-	page = &wire.DiskSurvey{}
+	page = &wire.DiskSurvey{KnowsFormerHolders: true}
 	page.IsLastPage = n.fillGroupPage(request.FirstGroup, func(index placement.GroupIndex) codec.Value {
 		page.Groups = append(page.Groups, n.surveyGroup(index))
 		return &page.Groups[len(page.Groups)-1]

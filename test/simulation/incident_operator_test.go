@@ -271,7 +271,7 @@ func (in *incident) sendMapRestore(isForced bool) error {
 	for _, host := range in.listHosts() {
 		endpoints = append(endpoints, host.getEndpoint())
 	}
-	_, err := status.RestoreMap(in.ctx, in.admin, endpoints, isForced, func(request wire.Message) error {
+	_, err := status.RestoreMap(in.ctx, in.admin, endpoints, in.monitors.endpoints, isForced, func(request wire.Message) error {
 		if position := request.(*wire.RestoreMap).Update.GetHistory().GetPosition(); !in.isCovered(position) {
 			in.sentPositions = append(in.sentPositions, position)
 		}

@@ -60,7 +60,11 @@ func (s *scenario) startRecovery(request *wire.Recover) (waitForRecovery func() 
 }
 
 func (s *scenario) requireRecovery(request *wire.Recover) *wire.RecoveryReport {
-	report, err := s.runRecovery(request)
+	return s.awaitReport(s.addToken(*request))
+}
+
+func (s *scenario) awaitReport(request *wire.Recover) *wire.RecoveryReport {
+	report, err := recovery.AwaitReport(s.ctx, request, s.callLeadingMonitor)
 	s.requireSuccess("recovery", err)
 	return report
 }

@@ -74,3 +74,27 @@ func TestOwnerReportsARestoreThatItsClientHasFound(t *testing.T) {
 		s.requireLostOwnership(owner, lease.ErrHistoryLost)
 	})
 }
+
+// No restored map has the address of the added node, which has the longest history.
+func TestRestoreMapAsksANodeThatWasAddedAfterTheSnapshots(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		time.Sleep(witnessDelay)
+		restoreDisks, restoreMonitors, added := s.copyDisks(memberLetters), s.monitors.store.TakeSnapshot(), s.nodes[s.NodeCount]
+		added.startProcess()
+		time.Sleep(registrationDelay)
+		s.drainMember('A')
+		startMonitors := s.cutPower(nil)
+		added.cutPower()
+		restoreDisks()
+		restoreMonitors()
+		s.observer.forgetHistory()
+		startMonitors()
+		added.startProcess()
+		s.applyToMembers(memberLetters, (*nodeHost).startProcess)
+		time.Sleep(registrationDelay)
+		s.requireRestoredMap()
+		s.requireEqual("conflicting nodes", len(s.listConflictingNodes()), 0)
+		s.requireEqual("the added node is up", s.monitors.getMap().GetNode(added.id).IsUp, true)
+	})
+}

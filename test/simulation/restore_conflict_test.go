@@ -28,7 +28,7 @@ func (s *scenario) requireConflict(host *nodeHost) {
 func (s *scenario) runRestoreMap(seeds string, callLeader func(wire.Message) error) error {
 	var endpoints []transport.Endpoint
 	s.applyToMembers(seeds, func(host *nodeHost) { endpoints = append(endpoints, host.getEndpoint()) })
-	_, err := status.RestoreMap(s.ctx, s.auditor, endpoints, true, callLeader)
+	_, err := status.RestoreMap(s.ctx, s.auditor, endpoints, s.monitors.endpoints, true, callLeader)
 	return err
 }
 

@@ -277,7 +277,7 @@ func TestMapOfANodeThatMissedARestoreIsNotRestored(t *testing.T) {
 					s.requireError("restore-map", s.checkRestoreMap(seeds), placement.ErrHistoryConflict)
 				}
 				moved := movedNodesNetwork{s.auditor, s.getMember('A')}
-				_, err := status.RestoreMap(s.ctx, moved, []transport.Endpoint{s.getMember('B').getEndpoint()}, true, func(wire.Message) error { return nil })
+				_, err := status.RestoreMap(s.ctx, moved, []transport.Endpoint{s.getMember('B').getEndpoint()}, nil, true, func(wire.Message) error { return nil })
 				s.requireError("restore-map after the other nodes have moved", err, placement.ErrHistoryConflict)
 				s.getMember('A').killProcess()
 				s.requireSuccess("check the map without A", s.checkRestoreMap("B"))

@@ -158,3 +158,29 @@ func TestKnownBugRestartsBetweenTwoRenewalsFailAReadTransaction(t *testing.T) {
 		knownbug.ExpectFailure(t, "a quick restart of all members fails a read transaction on an unchanged database", err)
 	})
 }
+
+// A has missed the restore, and alone answers the first attempt, with a tombstone above the restored log.
+func TestDescriptionCombinesNoHistories(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		survivor := s.startOperator()
+		defer survivor.Close()
+		s.commitAsNewOwner(survivor, "a")
+		restoreServers := s.copyServers("BCDE")
+		s.commitAsNewOwner(survivor, "bcdefgh")
+		s.requireSuccess("delete", survivor.DeleteDatabase(s.ctx, survivorDatabaseName, false))
+		resume := s.pauseMember('A')
+		restoreServers()
+		unblock := s.blockMessages(selector{client: "admin", members: "BCDE"})
+		unblockMaps := s.blockMessages(selector{client: "admin", types: []wire.Message{&wire.GetMap{}}})
+		resume()
+		waitForDescription := startOperation(func() error {
+			_, err := survivor.client.DescribeDatabase(s.ctx, survivorDatabaseName)
+			return err
+		})
+		time.Sleep(time.Second)
+		s.getMember('A').cutPower()
+		unblock()
+		unblockMaps()
+		s.requireSuccess("describe", waitForDescription())
+	})
+}

@@ -36,7 +36,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		node.State = cluster.classifyNode(node, m.Nodes[index].State, slowLatency)
-		node.HasOldDisk = hasOldDisk(node, &m.Nodes[index])
+		node.HasOldDisk = hasOldDisk(node, &m.Nodes[index], reports[node.ID])
 		isDraining = isDraining || node.State == NodeDraining
 		cluster.StaleShardCount += node.StaleShardCount
 		cluster.DiskCapacity += node.DiskCapacity

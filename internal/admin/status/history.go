@@ -24,9 +24,12 @@ type storedMap struct {
 }
 
 // RestoreMap gives the monitors the longest history of the nodes, and the newest map in it, which it returns. It fails if two nodes conflict,
-// and without isForced if one does not answer. It asks the nodes at seeds, and at every address in their maps.
-func RestoreMap(ctx context.Context, network transport.Network, seeds []transport.Endpoint, isForced bool, callLeader func(wire.Message) error) (*placement.Map, error) {
-	stored := collectStoredMaps(ctx, network, seeds)
+// and without isForced if one does not answer. It asks the nodes at seeds, those that conflict with one of monitors, and every address in their maps.
+func RestoreMap(
+	ctx context.Context, network transport.Network, seeds, monitors []transport.Endpoint, isForced bool, callLeader func(wire.Message) error,
+) (*placement.Map, error) {
+	requiredNodes, conflictingSeeds := fetchConflicts(ctx, network, monitors)
+	stored := collectStoredMaps(ctx, network, slices.Concat(seeds, conflictingSeeds))
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -37,12 +40,30 @@ func RestoreMap(ctx context.Context, network transport.Network, seeds []transpor
 	for _, node := range Evaluate(newest, nil, nil).Nodes {
 		// Without the monitors' audit, a node that has left all its groups is not reported as drained.
 		isRemoved := newest.GetNode(node.ID).State.IsRemoved() && node.MemberCount+node.LeavingCount == 0
-		hasAnswered := slices.ContainsFunc(stored, func(answer storedMap) bool { return answer.node == node.ID })
-		if !isForced && !hasAnswered && !isRemoved && node.State != NodeLost {
-			return nil, fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", node.ID.GetName())
+		if !isRemoved && node.State != NodeLost {
+			requiredNodes = append(requiredNodes, node.ID)
+		}
+	}
+	for _, node := range requiredNodes {
+		if !isForced && !slices.ContainsFunc(stored, func(answer storedMap) bool { return answer.node == node }) {
+			return nil, fmt.Errorf("%s does not answer and may hold a newer map; start it, or add --force", node.GetName())
 		}
 	}
 	return newest, callLeader(&wire.RestoreMap{Update: newest.CreateUpdate(0)})
+}
+
+// fetchConflicts returns the nodes whose heartbeats monitors refuse. A node that was added after a snapshot is in no restored map.
+func fetchConflicts(ctx context.Context, network transport.Network, monitors []transport.Endpoint) (nodes []placement.NodeID, seeds []transport.Endpoint) {
+	querier := &collector{network: network}
+	for _, monitor := range monitors {
+		if report, isReachable := querier.queryServer(ctx, monitor, &wire.GetMonitorReport{}).(*wire.MonitorReport); isReachable {
+			nodes = append(nodes, report.ConflictingNodes...)
+			for _, address := range report.ConflictingAddresses {
+				seeds = append(seeds, transport.Endpoint{Address: address})
+			}
+		}
+	}
+	return nodes, seeds
 }
 
 // mergeStoredMaps returns the newest map, with the longest history.

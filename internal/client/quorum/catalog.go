@@ -22,13 +22,16 @@ import (
 // listConcurrency is the number of groups that readGroups reads at a time.
 const listConcurrency = 64
 
+var errRestoredDuringRead = errors.New("the cluster has been restored to an earlier state during the read")
+
 // DescribeDatabase returns the most recent state of name on a majority, without taking its lease.
 func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockState, error) {
 	var merged wire.LockState
 	if err := errors.Join(wire.ValidateLockName(name), c.cluster.EnsureMap(ctx)); err != nil {
 		return merged, err
 	}
-	err := c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+	err := c.readInOneHistory(ctx, func(ctx context.Context, view *cluster.View) error {
+		merged = wire.LockState{}
 		for groups := []placement.LogGroup{placement.HomeGroup}; ; groups = append(groups, merged.Last.Next) {
 			address := cluster.LogAddress{Name: name, Group: groups[len(groups)-1]}
 			collector := c.cluster.ProbeMembers(view, address)
@@ -50,6 +53,20 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 		return merged, fmt.Errorf("describe %q: %w", name, err)
 	}
 	return merged, nil
+}
+
+// readInOneHistory is cluster.Client.RetryOperation for an attempt that keeps nothing of earlier ones. All replies to the successful attempt are of the history of its view.
+func (c *Client) readInOneHistory(ctx context.Context, attempt func(context.Context, *cluster.View) error) error {
+	return c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+		return cmp.Or(attempt(ctx, view), c.checkHistory(view))
+	})
+}
+
+func (c *Client) checkHistory(view *cluster.View) error {
+	if c.cluster.GetView().RestoreCount != view.RestoreCount {
+		return errRestoredDuringRead
+	}
+	return nil
 }
 
 // mergeGroupState adds the state in group to merged. A group other than the home group contributes only its last position.
@@ -133,7 +150,7 @@ func (c *Client) ListShards(ctx context.Context) ([]*wire.ShardList, error) {
 
 // SearchShards is ListShards for one group on every node that is up, which includes its former members. It fails while a node has not read its hints.
 func (c *Client) SearchShards(ctx context.Context, group placement.GroupIndex) (lists []*wire.ShardList, err error) {
-	err = c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+	err = c.readInOneHistory(ctx, func(ctx context.Context, view *cluster.View) error {
 		lists, err = c.fetchShardLists(ctx, view, listUpNodes(view), group)
 		if err == nil && slices.ContainsFunc(lists, func(list *wire.ShardList) bool { return !list.IsInspected }) {
 			return fmt.Errorf("a node is still reading its shards and hints, which may include group %d", group)
@@ -162,17 +179,18 @@ func listUpNodes(view *cluster.View) (nodes []placement.NodeID) {
 	return nodes
 }
 
-// readGroups returns the concatenated results of read for all groups. It repeats a call that fails.
+// readGroups returns the concatenated results of read for all groups, in one history. It repeats a call that fails.
 func readGroups[T any](ctx context.Context, c *Client, read func(context.Context, *cluster.View, *placement.Group) ([]T, error)) ([]T, error) {
 	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return nil, err
 	}
-	results := make([][]T, c.cluster.GetView().Layout.GroupCount)
-	readers, ctx := errgroup.WithContext(ctx)
+	firstView := c.cluster.GetView()
+	results := make([][]T, firstView.Layout.GroupCount)
+	readers, readerCtx := errgroup.WithContext(ctx)
 	readers.SetLimit(listConcurrency)
 	for index := range results {
 		readers.Go(func() error {
-			return c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) (err error) {
+			return c.cluster.RetryOperation(readerCtx, func(ctx context.Context, view *cluster.View) (err error) {
 				if results[index], err = read(ctx, view, view.Groups[index]); err != nil {
 					return fmt.Errorf("list group %d: %w", index, err)
 				}
@@ -182,6 +200,9 @@ func readGroups[T any](ctx context.Context, c *Client, read func(context.Context
 	}
 	if err := readers.Wait(); err != nil {
 		return nil, err
+	}
+	if c.checkHistory(firstView) != nil {
+		return readGroups(ctx, c, read)
 	}
 	return slices.Concat(results...), nil
 }

@@ -17,7 +17,7 @@ const requirementPageSize = 1000
 
 // Attempt is one run of a recovery. It exists only in the memory of the leading monitor, so an election aborts it.
 type Attempt struct {
-	// ID is random and not 0.
+	// ID is a result of CreateAttemptID.
 	ID      uint64
 	Network transport.Network
 	// GetMap returns the leader's current map.
@@ -35,6 +35,9 @@ type Attempt struct {
 
 // Run executes request. An error that wraps wire.StatusInvalid needs the operator, and after any other the request can be repeated.
 func (a *Attempt) Run(ctx context.Context, request *wire.Recover) (*wire.RecoveryReport, error) {
+	if version := findCommit(a.GetMap(), request); version > 0 {
+		return a.reportCommit(ctx, version)
+	}
 	return a.runChecked(ctx, request, func(surveys) error { return nil })
 }
 
@@ -119,7 +122,9 @@ func (a *Attempt) prepareDisks(ctx context.Context, updatePlan func(*placement.M
 }
 
 func (a *Attempt) mergeLogs(ctx context.Context, awaitsVotes bool) error {
-	request := &wire.MergeLogs{Generation: a.generation, Groups: a.plan.affectedGroups, Participants: a.plan.participants, AwaitsVotes: awaitsVotes}
+	request := &wire.MergeLogs{
+		Generation: a.generation, Groups: a.plan.affectedGroups, Participants: a.plan.participants, FormerHolders: a.plan.formerHolders, AwaitsVotes: awaitsVotes,
+	}
 	return a.callParticipants(ctx, func(node *placement.Node) error { return a.sendRequest(ctx, node, request) })
 }
 

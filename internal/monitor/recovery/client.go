@@ -8,7 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// AwaitReport repeats request until its attempt has ended. After an election, the new leader starts another attempt.
+// AwaitReport repeats request until its attempt has ended. After an election, the new leader starts another attempt, or reports the committed one.
 func AwaitReport(
 	ctx context.Context, request *wire.Recover, callLeader func(context.Context, wire.Message) (*wire.Reply, error),
 ) (*wire.RecoveryReport, error) {

@@ -42,6 +42,8 @@ type plan struct {
 	// absentNodes are the other nodes that have had a disk.
 	absentNodes    []placement.NodeID
 	affectedGroups []placement.GroupIndex
+	// formerHolders have logs of affectedGroups. With them, the merge reads every surveyed log of those groups.
+	formerHolders []wire.FormerHolder
 }
 
 // createPlan wraps wire.StatusInvalid if the operator must start or name further nodes.
@@ -76,7 +78,26 @@ func createPlan(clusterMap *placement.Map, request *wire.Recover, disks surveys)
 	if len(request.OldNodes) == 0 && !slices.ContainsFunc(p.affectedGroups, isBlocked) {
 		p.affectedGroups = nil // Repair replaces the disks, and no connection has to fail.
 	}
-	return p, nil
+	return p, p.addFormerHolders(clusterMap, disks)
+}
+
+func (p *plan) addFormerHolders(clusterMap *placement.Map, disks surveys) error {
+	for _, index := range p.affectedGroups {
+		holders := clusterMap.Groups[index].ListLogHolders()
+		for _, node := range p.participants {
+			if len(disks.getGroup(node, index).Logs) == 0 || slices.Contains(holders, node) {
+				continue
+			}
+			for _, required := range append(placement.ListNodes(clusterMap.Groups[index].Members), node) {
+				if disk := disks[required]; disk != nil && !disk.KnowsFormerHolders {
+					return fmt.Errorf("%w: %s has logs of group %d, which it has left, and release 0.3.0 would omit them; upgrade %s first",
+						wire.StatusInvalid, node.GetName(), index, required.GetName())
+				}
+			}
+			p.formerHolders = append(p.formerHolders, wire.FormerHolder{Group: index, Node: node})
+		}
+	}
+	return nil
 }
 
 // countUnreliableDisks includes the former members of an unfinished change, which can have the only copy of a commit.

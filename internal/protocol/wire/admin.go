@@ -40,6 +40,8 @@ type MonitorReport struct {
 	MaxClusterVersion uint32
 	// ConflictingNodes lists the nodes that send the leader heartbeats from another history.
 	ConflictingNodes []placement.NodeID
+	// ConflictingAddresses has the addresses in those heartbeats, which the leader's map may lack.
+	ConflictingAddresses []string
 }
 
 // CodeFields implements codec.Value.
@@ -57,6 +59,9 @@ func (m *MonitorReport) CodeFields(c *codec.Codec) {
 		codec.CodeString(c, &m.Zone)
 		codec.CodeInteger(c, &m.MaxClusterVersion)
 		codec.CodeSlice(c, &m.ConflictingNodes, codec.CodeInteger)
+	}
+	if c.HasVersion(version5) {
+		codec.CodeSlice(c, &m.ConflictingAddresses, codec.CodeString)
 	}
 }
 

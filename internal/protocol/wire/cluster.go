@@ -146,6 +146,8 @@ type NodeReport struct {
 	RecoveryID uint64
 	// RemainingUnknownLease is the longest LockList.RemainingUnknownLease of the node's groups. Only a report with Groups has it.
 	RemainingUnknownLease time.Duration
+	// HasOldCopy says that the disk has gone back in time since it last caught up in one of Groups. An empty disk has no such copy.
+	HasOldCopy bool
 }
 
 // GetPosition returns n.Position, or the position of a node of release 0.2.1 on timeline 0.
@@ -181,6 +183,9 @@ func (n *NodeReport) CodeFields(c *codec.Codec) {
 		n.Position.CodeFields(c)
 		codec.CodeFixed64(c, &n.RecoveryID)
 		codec.CodeInteger(c, &n.RemainingUnknownLease)
+	}
+	if c.HasVersion(version5) {
+		codec.CodeBool(c, &n.HasOldCopy)
 	}
 }
 

@@ -249,7 +249,7 @@ type ListLocks struct {
 	AwaitsFlush bool
 	// BootID, unless it is 0, is the sending node's process. A receiver whose map has not registered it answers StatusNotReady.
 	BootID uint64
-	// AcceptsBlank is set by a node during MergeLogs. The receiver then answers from an empty or old disk too.
+	// AcceptsBlank is set by a node during MergeLogs. The receiver then answers from an empty or old disk too, and for a group that it has left.
 	AcceptsBlank bool
 }
 

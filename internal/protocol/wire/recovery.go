@@ -63,6 +63,20 @@ type MergeLogs struct {
 	Participants []placement.NodeID
 	// AwaitsVotes extends the wait until the node has seen the recovery's commit, and votes in those groups.
 	AwaitsVotes bool
+	// FormerHolders are the sources beyond placement.Group.ListLogHolders.
+	FormerHolders []FormerHolder
+}
+
+// FormerHolder is a node with logs of a group that the map no longer names it in, as after a restore of its disk.
+type FormerHolder struct {
+	Group placement.GroupIndex
+	Node  placement.NodeID
+}
+
+// CodeFields implements codec.Value.
+func (f *FormerHolder) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &f.Group)
+	codec.CodeInteger(c, &f.Node)
 }
 
 // CodeFields implements codec.Value.
@@ -71,6 +85,9 @@ func (m *MergeLogs) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &m.Groups, codec.CodeInteger)
 	codec.CodeSlice(c, &m.Participants, codec.CodeInteger)
 	codec.CodeBool(c, &m.AwaitsVotes)
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, &m.FormerHolders)
+	}
 }
 
 // GetType implements Message.

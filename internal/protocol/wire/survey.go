@@ -23,6 +23,8 @@ type DiskSurvey struct {
 	IsLastPage bool
 	// AwaitsEarlierDisk says that release 0.2.1 has started on this directory when it was empty, and has not given up the previous one.
 	AwaitsEarlierDisk bool
+	// KnowsFormerHolders is false for a node of release 0.3.0, which neither reads nor serves MergeLogs.FormerHolders.
+	KnowsFormerHolders bool
 }
 
 // CodeFields implements codec.Value.
@@ -30,6 +32,9 @@ func (d *DiskSurvey) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &d.Groups)
 	codec.CodeBool(c, &d.IsLastPage)
 	codec.CodeBool(c, &d.AwaitsEarlierDisk)
+	if c.HasVersion(version5) {
+		codec.CodeBool(c, &d.KnowsFormerHolders)
+	}
 }
 
 // GetType implements Message.
