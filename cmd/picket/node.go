@@ -30,7 +30,7 @@ func newNodeCommand(flags *globalFlags) *cobra.Command {
 			return runNode(command.Context(), settings, flags.configPath, newLogger(command))
 		},
 	}
-	command.AddCommand(newNodeDrainCommand(flags), newNodeAbandonCommand(flags), newNodeAcceptCommand(flags))
+	command.AddCommand(newNodeDrainCommand(flags), newNodeAbandonCommand(flags), newNodeAcceptCommand(flags), newDisableZonesCommand(flags))
 	return command
 }
 

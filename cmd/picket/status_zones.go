@@ -30,6 +30,8 @@ func describeZones(cluster *status.Cluster, addLine func(label, format string, a
 		}
 	}
 	switch {
+	case cluster.Map.Settings.ZoneMode == placement.ZonesDisabled:
+		addLine("Warning", "placement ignores the zones since `picket node disable-zones`; add --cancel to follow them again")
 	case len(unassigned) > 0 && cluster.UsesZones:
 		addLine("Warning", "%d nodes, such as %s, receive no groups because they have no zone", len(unassigned), describeNode(unassigned[0]))
 	case len(unassigned) > 0:

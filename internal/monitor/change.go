@@ -86,6 +86,7 @@ func (c *change) buildMap() *placement.Map {
 	}
 	editor := placement.NewEditor(c.base)
 	c.raiseClusterVersion(editor)
+	editor.AdvanceZoneMode()
 	for _, row := range c.failures.rows {
 		editor.SetNode(row)
 	}
@@ -101,12 +102,15 @@ func (c *change) buildMap() *placement.Map {
 			}
 		case *wire.DrainNode:
 			command.err = drainNode(editor, request)
+		case *wire.DisableZones:
+			command.err = disableZones(editor, request)
 		case *wire.SetLimit:
 			command.err = setLimit(editor, request)
 		case *wire.DeleteLimit:
 			command.err = deleteLimit(editor, request)
 		}
 	}
+	editor.AdvanceZoneMode()
 	editor.RaiseGenerations(bootedNodes)
 	// A recovery must see the registrations of its own version.
 	if c.recoveryEdit != nil {
@@ -115,15 +119,19 @@ func (c *change) buildMap() *placement.Map {
 	if !c.suspendsPlanner {
 		placement.Plan(editor, c)
 	}
+	editor.EnforceCopyRule()
 	return editor.GetMap()
 }
 
 // registerNode returns row as the heartbeat of an initialized node describes it.
+// An earlier copy of the node's configuration may lack a label, so the heartbeat can change a failure domain, but not leave it.
 func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node {
 	row.IsUp, row.IsInitialized, row.BootID = true, true, heartbeat.Report.BootID
-	row.Address, row.Rack = heartbeat.Address, heartbeat.Rack
-	row.HostLabel, row.MachineID = heartbeat.HostLabel, heartbeat.MachineID
-	row.Zone, row.Weight = heartbeat.Zone, placement.ChooseWeight(heartbeat.Weight, heartbeat.Report.DiskCapacity, row.Weight)
+	if row.Address != heartbeat.Address {
+		row.Address, row.Rack, row.HostLabel = heartbeat.Address, "", ""
+	}
+	row.Rack, row.HostLabel, row.MachineID = cmp.Or(heartbeat.Rack, row.Rack), cmp.Or(heartbeat.HostLabel, row.HostLabel), heartbeat.MachineID
+	row.Zone, row.Weight = cmp.Or(heartbeat.Zone, row.Zone), placement.ChooseWeight(heartbeat.Weight, heartbeat.Report.DiskCapacity, row.Weight)
 	if row.State == placement.NodeLost {
 		row.State = placement.NodeActive
 	}
@@ -149,9 +157,24 @@ func (c *change) applyHeartbeat(editor *placement.Editor, heartbeat *wire.Heartb
 			row.Predecessor = row.GetRegistration()
 		}
 		row.BootVersion = c.base.GetNextVersion()
+		if row.Zone != heartbeat.Zone && !editor.GetMap().UsesZones() {
+			row.Zone = heartbeat.Zone
+		}
 	}
 	editor.SetNode(registerNode(row, heartbeat))
 	return isNewProcess
+}
+
+func disableZones(editor *placement.Editor, request *wire.DisableZones) error {
+	switch mode := editor.GetMap().Settings.ZoneMode; {
+	case mode == placement.ZonesPending:
+		return fmt.Errorf("%w: placement follows no zones, and will once every member has one of three or more", wire.StatusInvalid)
+	case request.Cancels:
+		editor.SetZoneMode(placement.ZonesEnabled)
+	default:
+		editor.SetZoneMode(placement.ZonesDisabled)
+	}
+	return nil
 }
 
 func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
@@ -175,7 +198,7 @@ func drainNode(editor *placement.Editor, request *wire.DrainNode) error {
 		}
 		return nil
 	}
-	remaining := slices.DeleteFunc(m.ListNodesInState(placement.NodeActive), func(id placement.NodeID) bool { return id == row.ID })
+	remaining := slices.DeleteFunc(m.ListEligibleNodes(placement.NodeActive), func(id placement.NodeID) bool { return id == row.ID })
 	if len(remaining) < placement.ReplicaCount {
 		return fmt.Errorf("%w: draining node ID %d would leave %d active nodes, and a cluster needs %d; add a node first",
 			wire.StatusInvalid, row.ID, len(remaining), placement.ReplicaCount)

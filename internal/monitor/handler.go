@@ -55,7 +55,7 @@ func validateRequest(peer *transport.Peer, request wire.Message) error {
 			return fmt.Errorf("%w: expected disk records of node IDs up to %d", wire.StatusInvalid, placement.MaxNodeID)
 		}
 		return nil
-	case *wire.DrainNode, *wire.Recover, *wire.RestoreMap, *wire.SetLimit, *wire.DeleteLimit:
+	case *wire.DrainNode, *wire.DisableZones, *wire.Recover, *wire.RestoreMap, *wire.SetLimit, *wire.DeleteLimit:
 		if peer.Role != transport.RoleAdmin {
 			return fmt.Errorf("%w: this command needs an admin certificate (admin.json), not a %s certificate", wire.StatusDenied, peer.Role)
 		}

@@ -38,7 +38,7 @@ func (c *logCopier) selectFullDiskAction(clusterMap *placement.Map) fullDiskActi
 
 // omitReplicatedChunks removes from chunks those for which catchup.IsReplicated is true. A member that does not answer counts as no copy.
 func (c *logCopier) omitReplicatedChunks(ctx context.Context, name string, chunks []wire.ChunkID) []wire.ChunkID {
-	if !catchup.CanOmitReplicated(c.row) {
+	if !c.canOmitReplicated() {
 		return chunks
 	}
 	copyCounts := map[wire.ChunkID]int{}

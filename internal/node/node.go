@@ -103,6 +103,7 @@ type Node struct {
 
 	// clusterMap is nil until the first heartbeat is answered. shards, hints, repairer and groups are set before it.
 	clusterMap atomic.Pointer[placement.Map]
+	copyRules  placement.CopyRuleCache
 	shards     *shardstore.Store
 	hints      *hintstore.Store
 	repairer   *repair.Repairer

@@ -21,10 +21,14 @@ const (
 	minAwaitedRecordCount = 16
 )
 
+func (c *logCopier) canOmitReplicated() bool {
+	return catchup.CanOmitReplicated(c.node.copyRules.GetRule(c.node.clusterMap.Load()), c.row)
+}
+
 // omitReplicated removes from union the records that the node need not copy. Reading its headers has taken readDuration.
 func (c *logCopier) omitReplicated(ctx context.Context, database *logstore.Database, union *commitlog.Union, readDuration time.Duration) {
 	// Only the copies on members count.
-	if !catchup.CanOmitReplicated(c.row) || len(c.formerSources) > 0 {
+	if !c.canOmitReplicated() || len(c.formerSources) > 0 {
 		return
 	}
 	if lastIndex := len(union.Entries) - 1; lastIndex >= 0 && !c.isCatchUp {

@@ -63,7 +63,7 @@ func (n *Node) pollCheckpoints(clusterMap *placement.Map, index placement.GroupI
 	return polls.Wait()
 }
 
-// fetchTrimPosition returns the highest checkpoint that a majority of the home group of name has on disk, or the zero position.
+// fetchTrimPosition returns the highest checkpoint that is durable in the home group of name, or the zero position.
 // It reads an empty range of the log, because a wire.Probe also reports a checkpoint that a power loss would undo.
 func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map, name string) wire.Position {
 	pages, majority := commitlog.SendToHome(n.options.Network, clusterMap, name, func(route wire.Route) wire.Message { return &wire.ReadLog{Route: route} })
@@ -78,7 +78,8 @@ func (n *Node) fetchTrimPosition(ctx context.Context, clusterMap *placement.Map,
 	for index, page := range pages.Successes {
 		checkpoints[index] = page.Reply.Body.(*wire.LogPage).Checkpoint.Position
 	}
-	return acceptor.SelectTrimPosition(checkpoints, majority)
+	rule, home := n.copyRules.GetRule(clusterMap), clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
+	return acceptor.SelectTrimPosition(fanout.ListNodes(pages.Successes), checkpoints, func(holders []placement.NodeID) bool { return rule.IsDurable(home, holders) })
 }
 
 // fetchPurgedLSN returns the highest LSN of a moved log if its home group has purged the database, and otherwise 0.

@@ -38,7 +38,7 @@ func TestClientCertificateCannotActAsAnotherRole(t *testing.T) {
 		&wire.GetInventory{}, &wire.RepairGroup{}, &wire.SurveyDisk{}, &wire.MergeLogs{}, &wire.StoreRequirements{})
 	expectDenied(t, network, transport.Endpoint{Address: cluster.LoadClientConfig().Monitors[0], ServerName: transport.AnyMonitorName},
 		&wire.Heartbeat{Report: wire.NodeReport{Node: node.ID}, Address: node.Address}, &wire.DrainNode{Node: node.ID}, &wire.SetLimit{}, &wire.DeleteLimit{},
-		&wire.Recover{AbandonedNodes: []placement.NodeID{node.ID}}, &wire.RestoreMap{Update: clusterMap.CreateUpdate(0)}, &wire.JoinMonitors{})
+		&wire.Recover{AbandonedNodes: []placement.NodeID{node.ID}}, &wire.RestoreMap{Update: clusterMap.CreateUpdate(0)}, &wire.JoinMonitors{}, &wire.DisableZones{})
 
 	// A server that presents the client's certificate at the node's address is not accepted as the node.
 	cluster.GetNode(0).Kill()

@@ -104,5 +104,18 @@ func TestRunningClusterGainsZonesAndWeights(t *testing.T) {
 		return isHealthy(current) && current.UsesZones &&
 			!slices.ContainsFunc(current.Nodes, func(node status.Node) bool { return node.ReplicaCount != groupCount*int(node.Weight)/4 })
 	})
+	node := cluster.GetNode(0)
+	restartWithoutZone := func(expectedZone string) {
+		node.Kill()
+		node.ChangeNodeConfig(func(changed *config.Node) { changed.Zone = "" })
+		cluster.Start()
+		waitForStatus(t, cluster, func(current *status.Cluster) bool {
+			return isHealthy(current) && current.Nodes[0].Zone == expectedZone && current.UsesZones == (expectedZone != "")
+		})
+	}
+	restartWithoutZone("zone-0")
+	cluster.MustRunPicket("node", "disable-zones")
+	require.Contains(t, string(cluster.MustRunPicket("status")), "placement ignores the zones since")
+	restartWithoutZone("")
 	workload.stopAndVerify()
 }

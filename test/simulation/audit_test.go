@@ -25,14 +25,17 @@ const lockStoreDirectory = "locks"
 func (c *cluster) checkCopies(key recordKey) error {
 	groupIndex := c.Layout.ResolveLogGroup(key.name, c.observer.getLogGroup(key))
 	acknowledgements := c.observer.getAcknowledgements(key)
-	expectedCount := placement.ReplicaCount
-	for _, acknowledged := range acknowledgements {
-		if len(c.monitors.getGroupAt(groupIndex, acknowledged.generation).Members) == placement.ReplicaCount {
-			expectedCount = placement.ReplicaCount - 1
-		}
+	record := copySet{}
+	for name, acknowledged := range acknowledgements {
+		record.addCopy(name, acknowledged.generation)
 	}
-	if len(acknowledgements) < expectedCount {
-		return fmt.Errorf("record %+v has %d acknowledgements, expected %d (P6)", key, len(acknowledgements), expectedCount)
+	if err := c.checkDurability(groupIndex, record); err != nil {
+		return fmt.Errorf("record %+v has %d acknowledgements, expected 3 in two failure domains: %w", key, len(acknowledgements), err)
+	}
+	for _, id := range c.observer.listChunks(key) {
+		if err := c.observer.checkChunkCopies(key.name, id); err != nil {
+			return fmt.Errorf("chunk %+v of record %+v: %w", id, key, err)
+		}
 	}
 	if c.commitCount.Add(1)%c.DiskAuditPeriod != 0 {
 		return nil

@@ -59,6 +59,10 @@ type settings struct {
 	HasClockFaults bool
 	// ZoneCount is the number of zones of the nodes, or 0 for a cluster without zones.
 	ZoneCount int
+	// Zones and Racks, unless they are empty, have a letter for each node, which names its domain.
+	Zones, Racks string
+	// HasRelabeling adds the faults of listLabelFaults.
+	HasRelabeling bool
 	// HasPurges adds databases that are often deleted, and then stay unused for about as long as their purge takes.
 	HasPurges bool
 	// HasDiskCaches gives each client a disk cache on a faulty disk.
@@ -150,6 +154,12 @@ func (c *cluster) startServers(random generator) {
 		host := newNodeHost(c, placement.NodeID(index+1), random.forkGenerator())
 		if c.ZoneCount > 0 {
 			host.zone = fmt.Sprint("zone-", int(host.id)%c.ZoneCount)
+		}
+		if index < len(c.Zones) {
+			host.zone = "zone-" + c.Zones[index:index+1]
+		}
+		if index < len(c.Racks) {
+			host.rack = "rack-" + c.Racks[index:index+1]
 		}
 		c.nodes, rows = append(c.nodes, host), append(rows, placement.Node{Address: host.name, Zone: host.zone, Rack: host.rack})
 	}

@@ -101,6 +101,9 @@ func injectFaults(ctx context.Context, w *workload, random generator) {
 	} else if random.drawBool(0.3) {
 		faults = append(faults[:1], listReplicaFaults()...)
 	}
+	if in.HasRelabeling {
+		faults = append(faults, listLabelFaults()...)
+	}
 	in.startLastingFaults()
 	maxInterval := drawElement(random, time.Second, 2*time.Second, 4*time.Second)
 	for clock.Sleep(ctx, random.drawDuration(maxInterval, 1)) == nil {

@@ -17,33 +17,21 @@ type batchKey struct {
 	version uint64
 }
 
-type batchCopies struct {
-	nodes map[string]bool
-	// requiredCount is 2 if the group had only three members.
-	requiredCount int
-}
-
 func (o *observer) addBatchCopy(node string, request *wire.WriteShard) {
-	if !request.Part.IsLast {
-		return
-	}
-	key := batchKey{request.Name, request.Shard, request.Part.Target}
-	if o.batchCopies[key] == nil {
-		o.batchCopies[key] = &batchCopies{nodes: map[string]bool{}, requiredCount: placement.ReplicaCount}
-	}
-	group := o.cluster.monitors.getGroupAt(o.cluster.Layout.GetShardGroup(request.Name, request.Shard), request.Generation)
-	copies := o.batchCopies[key]
-	if copies.nodes[node] = true; len(group.Members) == placement.ReplicaCount {
-		copies.requiredCount = placement.ReplicaCount - 1
+	if request.Part.IsLast {
+		addCopyOf(o.batchCopies, batchKey{request.Name, request.Shard, request.Part.Target}, node, request.Generation)
 	}
 }
 
-// checkBatchCopies requires that no log is trimmed before three nodes have each batch that replaces it.
+// checkBatchCopies requires that no log is trimmed before each batch that replaces it is durable.
 func (o *observer) checkBatchCopies(request *wire.SetCheckpoint) {
 	for shard := range placement.ShardIndex(o.cluster.Layout.CountShards(request.Checkpoint.Size)) {
 		key := batchKey{request.Checkpoint.GetShardName(request.Name), shard, request.Checkpoint.GetShardVersion(shard)}
-		if copies := o.batchCopies[key]; key.version > 0 && (copies == nil || len(copies.nodes) < copies.requiredCount) {
-			o.cluster.reportFailure("a checkpoint needs batch %+v, which is on %+v, expected three copies (P6)", key, copies)
+		if key.version == 0 {
+			continue
+		}
+		if err := o.cluster.checkDurability(o.cluster.Layout.GetShardGroup(key.name, shard), o.batchCopies[key]); err != nil {
+			o.cluster.reportFailure("a checkpoint needs batch %+v: %v", key, err)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func listMoveMutations() []mutation {
 			Path: "internal/client/logwriter/own_record.go", Function: "AppendLateBarrier", Statement: "return",
 		}, "TestRuleReacquisitionEndsWithBarrier", "a barrier was sent"},
 		{"majority for a trim", harness.Patch{
-			Path: "internal/node/acceptor/log.go", Function: "SelectTrimPosition", Statement: "majority = 1",
+			Path: "internal/node/acceptor/log.go", Function: "SelectTrimPosition", Statement: "isDurable = func([]placement.NodeID) bool { return true }",
 		}, "TestRuleTrimNeedsCheckpointOnMajority", "checkpoint on two members"},
 		{"poll for a trim", harness.Patch{
 			Path: "internal/node/trim.go", Function: "pollCheckpoints", Statement: "return nil",

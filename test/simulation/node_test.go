@@ -36,6 +36,8 @@ type nodeHost struct {
 	mutex  sync.Mutex
 	random generator
 	disk   *memdisk.FileSystem
+	// changedLabels, unless it is nil, replaces zone, rack and hostLabel.
+	changedLabels *nodeLabels
 	// memory outlives a process, but not a power loss.
 	memory *diskhistory.WatermarkMemory
 	// process is nil while the node is stopped, and node also while it starts.
@@ -88,6 +90,9 @@ func (h *nodeHost) startProcess() {
 	}
 	options.WatermarkMemory, options.RepairOptions.RepairRate, options.RepairOptions.MinRebuildSize = h.memory, h.cluster.RepairRate, h.cluster.MinRebuildSize
 	options.ShardOptions.Seed, options.RepairOptions.InspectedBlockCount = options.Seed, 1
+	if labels := h.changedLabels; labels != nil {
+		options.Zone, options.Rack, options.HostLabel = labels.zone, labels.rack, labels.host
+	}
 	options.Logger.Info("process starts")
 	peer := transport.Peer{Role: transport.RoleNode, Node: h.id}
 	diskVersion := h.diskVersion

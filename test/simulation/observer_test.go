@@ -76,7 +76,10 @@ type observer struct {
 	// lastPayloads holds the latest record or chunk that each node has accepted.
 	lastPayloads map[string][]byte
 	// batchCopies holds the nodes that have acknowledged the last part of each batch.
-	batchCopies map[batchKey]*batchCopies
+	batchCopies map[batchKey]copySet
+	chunkCopies map[chunkKey]map[placement.GroupIndex]copySet
+	// checkpointCopies holds the home members that have reported each checkpoint, by database and LSN.
+	checkpointCopies map[string]map[uint64]copySet
 	// subscriber, if set, receives each successful reply.
 	subscriber func(*simnet.Message)
 }
@@ -87,8 +90,8 @@ func newObserver(c *cluster) *observer {
 		acknowledgements: map[recordKey]map[string]acknowledgement{},
 		sentChunks:       map[recordKey][]wire.ChunkID{}, sentRecords: map[recordKey]wire.GuardedRecord{},
 		checkpointLSNs: map[string]map[string]uint64{}, storedCheckpointLSNs: map[string]uint64{}, deletedLSNs: map[string]uint64{},
-		batchCopies: map[batchKey]*batchCopies{},
-		opens:       map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
+		batchCopies: map[batchKey]copySet{}, chunkCopies: map[chunkKey]map[placement.GroupIndex]copySet{}, checkpointCopies: map[string]map[uint64]copySet{},
+		opens: map[string]fence{}, releasedTokens: map[uint64]bool{}, lastPayloads: map[string][]byte{},
 	}
 }
 
@@ -120,6 +123,8 @@ func (o *observer) observeRequest(message *simnet.Message) {
 	case *wire.SetCheckpoint:
 		o.releasedTokens[request.Token] = o.releasedTokens[request.Token] || request.ReleasesLease
 		o.checkBatchCopies(request)
+	case *wire.TrimLog:
+		o.checkCheckpointCopies(request)
 	case *wire.WriteChunk:
 		key := recordKey{message.Client, request.Name, request.ID.LSN}
 		o.sentChunks[key] = append(o.sentChunks[key], request.ID)
@@ -147,7 +152,9 @@ func (o *observer) observeSuccess(message *simnet.Message) {
 	case *wire.WriteChunk:
 		o.checkFence(message, &request.Claim, lockShard)
 		o.lastPayloads[message.Server] = request.Payload
+		o.addChunkCopy(message.Server, request)
 	case *wire.SetCheckpoint:
+		o.addCheckpointCopy(message.Server, request)
 		o.checkFence(message, &request.Claim, lockShard)
 		o.addCheckpoint(message.Server, &request.Route, request.Checkpoint.LSN)
 		o.observeTombstone(request)

@@ -227,7 +227,8 @@ func runBatches(t *testing.T, worker workerProgram, seedBatches []seedBatch) *su
 }
 
 func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
-	total := runBatches(t, worker, slices.Concat(splitSeeds(first, count), splitSeeds(zoneSeedOffset+first, count/seedsPerZoneSeed), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed)))
+	total := runBatches(t, worker, slices.Concat(splitSeeds(first, count), splitSeeds(zoneSeedOffset+first, count/seedsPerZoneSeed),
+		splitSeeds(domainSeedOffset+first, count/seedsPerDomainSeed), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed)))
 	if commitCount := total.counts["commits before recovery"]; commitCount < minMeanCommitCount*total.passedCount {
 		t.Errorf("%d seeds made %d commits before recovery, expected at least %d each", total.passedCount, commitCount, minMeanCommitCount)
 	}

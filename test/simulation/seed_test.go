@@ -78,9 +78,12 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 	if seed%4 == 3 {
 		createSettings = drawRunFileSettings
 	}
-	if seed >= purgeSeedOffset {
+	switch {
+	case seed >= purgeSeedOffset:
 		createSettings = addPurges(createSettings)
-	} else if seed >= zoneSeedOffset {
+	case seed >= domainSeedOffset:
+		createSettings = addUnevenDomains(createSettings)
+	case seed >= zoneSeedOffset:
 		createSettings = addZones(createSettings)
 	}
 	if seed%13 >= 6 {

@@ -17,7 +17,7 @@ const (
 	clientZone = "zone-0"
 	// zoneDelay is the one-way delay between a client and another zone.
 	zoneDelay = 2 * time.Millisecond
-	// The seeds from zoneSeedOffset to purgeSeedOffset have zones.
+	// The seeds from zoneSeedOffset to domainSeedOffset have zones.
 	zoneSeedOffset, seedsPerZoneSeed = 500_000_000, 10
 )
 

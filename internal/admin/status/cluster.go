@@ -20,7 +20,7 @@ const (
 	Rebalancing Health = "rebalancing"
 	// Degraded means that every operation works, with less redundancy than configured.
 	Degraded Health = "degraded"
-	// Unavailable means that a group lacks a majority of its members or of its replicas, every copy of some data,
+	// Unavailable means that a group lacks the members for a commit, a majority of its replicas, every copy of some data,
 	// or a node that the first opens after a loss need.
 	Unavailable Health = "unavailable"
 )
@@ -76,6 +76,7 @@ type Cluster struct {
 	// Map is the map that the status describes.
 	Map          *placement.Map `json:"-"`
 	hosts, zones placement.HostTable
+	copyRule     *placement.CopyRule
 	// lacksIntactReplica says that some group has wire.Finding.LacksIntactReplica.
 	lacksIntactReplica bool
 }

@@ -17,7 +17,7 @@ func Evaluate(m *placement.Map, reports Reports, audit *wire.AuditReport) *Clust
 		StripeSize: uint64(m.Layout.StripeBlockCount) * placement.BlockSize,
 		Groups:     GroupSummary{Total: len(m.Groups)},
 	}
-	cluster.hosts = placement.NewHostTable(m.Nodes)
+	cluster.hosts, cluster.copyRule = placement.NewHostTable(m.Nodes), placement.NewCopyRule(m)
 	cluster.HostCount = cluster.hosts.CountHosts(m.ListNodesInState(placement.NodeActive))
 	for index, row := range m.Nodes {
 		cluster.Nodes = append(cluster.Nodes, describeNode(&row, reports[row.ID]))
@@ -74,8 +74,8 @@ func describeNode(row *placement.Node, report Report) Node {
 
 // addGroup counts group in the summary and in its nodes. Nodes must be indexed by ID-1.
 func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.AuditReport) {
-	var voterCount, reachableReplicaCount, completeCopyCount int
-	var awaitedNodes []placement.NodeID
+	var reachableReplicaCount int
+	var voters, completeHolders, awaitedNodes []placement.NodeID
 	finding, hasFinding := audit.GetFinding(group.Index)
 	c.addFinding(finding)
 	isImpaired := c.addImpairedMembers(group, reports)
@@ -86,7 +86,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		node.MemberCount++
 		isMemberMissing = isMemberMissing || !c.Map.GetNode(member.Node).IsUp
 		if progress.IsVoting {
-			voterCount++
+			voters = append(voters, member.Node)
 		} else {
 			node.CatchUpCount++
 			isMemberMissing = isMemberMissing || !node.IsReachable || member.Joined != group.ChangeGeneration
@@ -100,17 +100,17 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 				reachableReplicaCount++
 			}
 			if node.IsReachable && progress.StaleShardCount == 0 && reports[member.Node].MapVersion >= returnVersion {
-				completeCopyCount++
+				completeHolders = append(completeHolders, member.Node)
 			}
 		}
 	}
 	if group.Leaving != 0 {
 		// The successor does not count until the move ends; the leaving replica does instead.
-		completeCopyCount = min(completeCopyCount, placement.ReplicaCount-1)
+		isMemberMissing = isMemberMissing || !c.Nodes[group.Leaving-1].IsReachable
 		leaving := &c.Nodes[group.Leaving-1]
 		leaving.LeavingCount++
 		if leaving.IsReachable {
-			completeCopyCount++
+			completeHolders = append(completeHolders, group.Leaving)
 		} else if finding.HasLostData {
 			awaitedNodes = append(awaitedNodes, group.Leaving)
 		}
@@ -124,24 +124,24 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	if group.ChangeGeneration != 0 {
 		c.Groups.Changing++
 	}
-	if len(group.Members) == placement.ReplicaCount && voterCount == placement.ReplicaCount-1 {
+	if c.copyRule.AllowsTwoCopies(group) && len(voters) == placement.ReplicaCount-1 {
 		c.Groups.TwoCopy++
 	}
 	isColocated := c.hosts.IsColocated(group)
 	if isColocated {
 		c.Groups.Colocated++
 	}
-	if c.UsesZones && c.zones.IsColocated(group) {
+	if c.UsesZones && (c.zones.IsColocated(group) || c.Map.HasMemberWithoutZone(group.Members)) {
 		isColocated = true
 		c.Groups.SharedZone++
 	}
 	switch {
-	case voterCount < group.CountMajority() || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
+	case !c.copyRule.IsDurable(group, voters) || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
 		c.Groups.Unavailable++
 	case group.IsUnsearched() && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
 		c.Groups.Unavailable++
 		c.Groups.FirstOpenBlocked++
-	case hasFinding || isImpaired || isMemberMissing || isColocated || group.IsUnsearched() || completeCopyCount < placement.ReplicaCount:
+	case hasFinding || isImpaired || isMemberMissing || isColocated || group.IsUnsearched() || !c.copyRule.HasAllShardCopies(group, completeHolders):
 		c.Groups.Degraded++
 	case slices.ContainsFunc(group.ListShardHolders(), func(holder placement.NodeID) bool { return c.Nodes[holder-1].UnverifiedSize > 0 }):
 		c.Groups.Degraded++

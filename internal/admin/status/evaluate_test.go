@@ -62,6 +62,13 @@ func TestEvaluate(t *testing.T) {
 			s.group.Leaving = 6
 			delete(s.reports, 6)
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"a leaving replica and its successor are one copy", 6, func(s *scenario) {
+			s.group.Leaving, s.reports[1].Groups = 6, staleShards
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"one of three members is down in a cluster of four", 4, func(s *scenario) {
+			s.group.Members = s.group.Members[:3]
+			delete(s.reports, 3)
+		}, NodeDown, Unavailable, GroupSummary{Unavailable: 1}},
 		{"drain has begun", 6, func(s *scenario) { s.m.Nodes[2].State = placement.NodeDraining }, NodeDraining, Rebalancing, GroupSummary{Healthy: 1}},
 		{"the successor has not caught up", 6, func(s *scenario) {
 			s.m.Nodes[2].State, s.group.Replaced, s.group.ChangeGeneration = placement.NodeDraining, []placement.Member{s.group.Members[2]}, 9

@@ -20,8 +20,8 @@ type View struct {
 	peers     []*Peer
 	zones     []*zone
 	endpoints []transport.Endpoint
-	// GetHosts computes the hosts of Map on first use.
-	GetHosts func() placement.HostTable
+	// GetCopyRule computes the rule of Map on first use.
+	GetCopyRule func() *placement.CopyRule
 	// superseded is closed when a newer view is installed.
 	superseded chan struct{}
 }
@@ -99,7 +99,7 @@ func (c *Client) publishViewLocked(previous *View, clusterMap *placement.Map) {
 	if view.Tracker = previous.Tracker; view.Tracker == nil {
 		view.Tracker = placement.NewHistoryTracker(clusterMap.History)
 	}
-	view.GetHosts = sync.OnceValue(func() placement.HostTable { return placement.NewHostTable(clusterMap.Nodes) })
+	view.GetCopyRule = sync.OnceValue(func() *placement.CopyRule { return placement.NewCopyRule(clusterMap) })
 	view.endpoints = make([]transport.Endpoint, len(clusterMap.Nodes))
 	copy(view.endpoints, previous.endpoints)
 	for index := range clusterMap.Nodes {

@@ -25,7 +25,7 @@ func (w *Writer) CheckGroupHealth() {
 	}
 }
 
-// SetCheckpoint records on a majority that the stripes hold every commit up to checkpoint.
+// SetCheckpoint records durably that the stripes hold every commit up to checkpoint.
 func (w *Writer) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) error {
 	if w.isLogGroupDegraded() {
 		w.leaveGroup()
@@ -54,7 +54,7 @@ func (w *Writer) SendCheckpoint(ctx context.Context, view *cluster.View, checkpo
 		}
 		return &wire.SetCheckpoint{Guard: guard, Checkpoint: checkpoint, ReleasesLease: releasesLease}
 	})
-	if err := collector.AwaitSuccesses(ctx, view.Groups[w.lease.HomeGroup].CountMajority()); err != nil {
+	if err := view.AwaitDurability(ctx, view.Groups[w.lease.HomeGroup], collector); err != nil {
 		return err
 	}
 	w.sendTrims(view, class, checkpoint.Position)

@@ -68,10 +68,10 @@ func (t *chunkTable) listOldHolders() []placement.NodeID {
 	return slices.Sorted(maps.Keys(isHolder))
 }
 
-// removeChunks forgets the chunks that have fewer than copyCount holders among the senders of responses, and reports whether
+// removeChunks forgets the chunks whose holders among the senders of responses fail isDurable, and reports whether
 // there was one. It also forgets a chunk whose holders have all restarted, because a restore of all servers may have lost it.
-func (t *chunkTable) removeChunks(responses []fanout.Response, copyCount int) (hasRemoved bool) {
-	voters := listResponders(responses)
+func (t *chunkTable) removeChunks(responses []fanout.Response, isDurable func([]placement.NodeID) bool) (hasRemoved bool) {
+	voters := fanout.ListNodes(responses)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id, chunk := range t.chunks {
@@ -79,7 +79,7 @@ func (t *chunkTable) removeChunks(responses []fanout.Response, copyCount int) (h
 		hasOriginalHolder := slices.ContainsFunc(responses, func(response fanout.Response) bool {
 			return slices.Contains(chunk.bootIDs, response.Reply.Clock.BootID)
 		})
-		if t.chunks[id] = (storedChunk{chunk.holders, chunk.bootIDs, true}); len(chunk.holders) < copyCount || !hasOriginalHolder {
+		if t.chunks[id] = (storedChunk{chunk.holders, chunk.bootIDs, true}); !isDurable(chunk.holders) || !hasOriginalHolder {
 			delete(t.chunks, id)
 			hasRemoved = true
 		}
@@ -124,7 +124,7 @@ func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
 }
 
 // ConfirmChunks precedes the Append that indexes the chunks, whose acknowledgements may be hours old. It reports whether
-// each is still on three members that vote: a restarted one has copied its chunks back by then.
+// each is still durable on members that vote: a restarted one has copied its chunks back by then.
 // Otherwise the caller repeats every WriteChunk, which sends only the chunks that lack a copy.
 func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error) {
 	holders := w.chunks.listOldHolders()
@@ -139,14 +139,13 @@ func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error)
 			return err
 		}
 		probes.AwaitCondition(ctx, func() bool {
-			voters := listResponders(probes.Successes)
+			voters := fanout.ListNodes(probes.Successes)
 			return !slices.ContainsFunc(holders, func(node placement.NodeID) bool { return !slices.Contains(voters, node) })
 		})
 		if probes.HasFailure(wire.StatusStaleGeneration) {
 			return wire.StatusStaleGeneration
 		}
-		// A majority is fewer than three only in a group of three, which continues on two copies.
-		isComplete = !w.chunks.removeChunks(probes.Successes, group.CountMajority())
+		isComplete = !w.chunks.removeChunks(probes.Successes, func(holders []placement.NodeID) bool { return view.GetCopyRule().IsDurable(group, holders) })
 		return nil
 	})
 	if err != nil {
@@ -156,11 +155,4 @@ func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error)
 		w.chunks.clearChunks()
 	}
 	return isComplete, nil
-}
-
-func listResponders(responses []fanout.Response) (nodes []placement.NodeID) {
-	for _, response := range responses {
-		nodes = append(nodes, response.Node)
-	}
-	return nodes
 }

@@ -34,7 +34,8 @@ func (r *round) computeExpectedLatencyLocked(c *memberCopy) time.Duration {
 
 // chooseAdditionsLocked replaces failed and late copies.
 func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
-	missingCount := placement.ReplicaCount - r.acknowledgementCount
+	// expected lists the members that have acknowledged, or should soon.
+	expected := r.appendHoldersLocked(make([]placement.NodeID, 0, placement.MaxMemberCount))
 	lateCount := 0
 	for index := range r.copies {
 		switch c := &r.copies[index]; {
@@ -42,7 +43,7 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 		case r.startHedgeLocked(c, elapsed):
 			lateCount++
 		default:
-			missingCount--
+			expected = append(expected, c.member.Node)
 		}
 	}
 	var additions []*memberCopy
@@ -50,8 +51,9 @@ func (r *round) chooseAdditionsLocked(elapsed time.Duration) []*memberCopy {
 		for index := range r.copies {
 			c := &r.copies[index]
 			// The pause before a resend grows with the age of the round.
-			if len(additions) < missingCount && c.state == state && (state == copyUnsent || elapsed > c.sendTime+min(c.sendTime/2, timing.MaxRetryDelay)) {
-				additions = append(additions, c)
+			isDue := c.state == state && (state == copyUnsent || elapsed > c.sendTime+min(c.sendTime/2, timing.MaxRetryDelay))
+			if isDue && (len(expected) < placement.ReplicaCount || !r.isDurable(expected) && r.isDurable(append(expected, c.member.Node))) {
+				additions, expected = append(additions, c), append(expected, c.member.Node)
 			}
 		}
 	}

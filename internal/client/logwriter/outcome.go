@@ -15,13 +15,25 @@ import (
 // latencySmoothing is the inverse weight of one write in stream.typicalLatencies.
 const latencySmoothing = 8
 
-// hasQuorumLocked reports whether the write is durable. Only a group without a standby settles for two copies.
+func (r *round) isDurable(nodes []placement.NodeID) bool { return r.copyRule.IsDurable(r.group, nodes) }
+
+// appendHoldersLocked appends the members that have acknowledged the write.
+func (r *round) appendHoldersLocked(nodes []placement.NodeID) []placement.NodeID {
+	for index := range r.copies {
+		if c := &r.copies[index]; c.state == copyAcknowledged {
+			nodes = append(nodes, c.member.Node)
+		}
+	}
+	return nodes
+}
+
+// hasQuorumLocked reports whether the write is durable. Even a cluster of three nodes first waits for the third copy.
 func (r *round) hasQuorumLocked(elapsed time.Duration) bool {
+	if !r.isDurable(r.appendHoldersLocked(make([]placement.NodeID, 0, placement.MaxMemberCount))) {
+		return false
+	}
 	if r.acknowledgementCount >= placement.ReplicaCount {
 		return true
-	}
-	if len(r.copies) > placement.ReplicaCount || r.acknowledgementCount < r.group.CountMajority() {
-		return false
 	}
 	index := slices.IndexFunc(r.copies, func(c memberCopy) bool { return c.state != copyAcknowledged })
 	return r.copies[index].peer.MissesAppends.Load() || elapsed > r.latestLatency+timing.TwoCopyTimeout
@@ -29,7 +41,10 @@ func (r *round) hasQuorumLocked(elapsed time.Duration) bool {
 
 // checkProgressLocked returns an error if the round cannot or must not continue.
 func (r *round) checkProgressLocked(elapsed time.Duration) error {
-	isSuperseded := r.stream.client.GetView().Groups[r.group.Index].Generation != r.group.Generation
+	view := r.stream.client.GetView()
+	// A later map can also require less of the same generation.
+	isSuperseded := view.Groups[r.group.Index].Generation != r.group.Generation ||
+		view != r.view && !r.isDurable(r.appendHoldersLocked(nil)) && view.GetCopyRule().IsDurable(r.group, r.appendHoldersLocked(nil))
 	for index := range r.progress {
 		part := &r.progress[index]
 		if err := part.writer.lease.GetFailure(); err != nil {
@@ -55,7 +70,7 @@ func (r *round) checkProgressLocked(elapsed time.Duration) error {
 		}
 	}
 	if rejectionCount > shortfall.SpareCount || r.start.Add(elapsed).After(r.deadline) {
-		return shortfall
+		return cluster.ExplainShortfall(shortfall)
 	}
 	if isSuperseded {
 		return errRoundSuperseded
@@ -81,11 +96,11 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 			part.writer.twoCopyCommitCount.Add(1)
 		}
 	}
+	if r.holders != nil {
+		*r.holders = r.appendHoldersLocked(*r.holders)
+	}
 	for index := range r.copies {
 		c := &r.copies[index]
-		if r.holders != nil && c.state == copyAcknowledged {
-			*r.holders = append(*r.holders, c.member.Node)
-		}
 		if isTwoCopy && c.state != copyAcknowledged {
 			cluster.SetFlag(&c.peer.MissesAppends, true)
 		}
@@ -98,5 +113,9 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 
 // isPartDurableLocked requires that the write has its quorum.
 func (r *round) isPartDurableLocked(part partProgress) bool {
-	return part.refusalCount == 0 || r.acknowledgementCount-part.refusalCount >= placement.ReplicaCount
+	if len(part.refusingNodes) == 0 {
+		return true
+	}
+	holders := slices.DeleteFunc(r.appendHoldersLocked(nil), func(node placement.NodeID) bool { return slices.Contains(part.refusingNodes, node) })
+	return len(holders) >= placement.ReplicaCount && r.isDurable(holders)
 }

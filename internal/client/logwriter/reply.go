@@ -60,7 +60,8 @@ func (c *memberCopy) Complete(reply *wire.Reply, err error) {
 		return
 	}
 	for _, refusal := range refusals {
-		r.progress[refusal.Index].refusalCount++
+		part := &r.progress[refusal.Index]
+		part.refusingNodes = append(part.refusingNodes, c.member.Node)
 	}
 	c.state, r.latestLatency = copyAcknowledged, max(r.latestLatency, latency)
 	r.serviceTime = max(r.serviceTime, latency-c.baseline)

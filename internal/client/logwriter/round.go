@@ -21,8 +21,8 @@ const pollAgeDivisor = 32
 type partProgress struct {
 	writer *Writer
 	epoch  uint64
-	// refusalCount counts the acknowledgements that exclude the part.
-	refusalCount int
+	// refusingNodes have sent acknowledgements that exclude the part.
+	refusingNodes []placement.NodeID
 }
 
 type copyState uint8
@@ -59,6 +59,7 @@ type round struct {
 	stream   *stream
 	view     *cluster.View
 	group    *placement.Group
+	copyRule *placement.CopyRule
 	progress []partProgress
 	start    time.Time
 
@@ -81,7 +82,7 @@ var errRoundSuperseded = errors.New("the generation or the epoch has changed")
 func (s *stream) newRound(w write) *round {
 	view := s.client.GetView()
 	r := roundPool.Get().(*round)
-	*r = round{write: w, stream: s, view: view, group: view.Groups[s.groupIndex], progress: r.progress, start: time.Now()}
+	*r = round{write: w, stream: s, view: view, group: view.Groups[s.groupIndex], copyRule: view.GetCopyRule(), progress: r.progress, start: time.Now()}
 	for _, part := range w.parts {
 		r.progress = append(r.progress, partProgress{writer: part.writer, epoch: part.writer.lease.GetEpoch()})
 	}
@@ -92,7 +93,20 @@ func (s *stream) newRound(w write) *round {
 	slices.SortFunc(r.copies, func(left, right memberCopy) int {
 		return cmp.Or(cmp.Compare(left.peer.Appends.GetPenalty(), right.peer.Appends.GetPenalty()), cmp.Compare(left.peer.GetRank(), right.peer.GetRank()))
 	})
+	r.spreadFirstCopies()
 	return r
+}
+
+// spreadFirstCopies gives the third position to the most preferred member with which the first two make the write durable.
+func (r *round) spreadFirstCopies() {
+	const thirdIndex = placement.ReplicaCount - 1
+	for index := thirdIndex; index < len(r.copies); index++ {
+		if c := r.copies[index]; r.isDurable([]placement.NodeID{r.copies[0].member.Node, r.copies[1].member.Node, c.member.Node}) {
+			copy(r.copies[thirdIndex+1:index+1], r.copies[thirdIndex:index])
+			r.copies[thirdIndex] = c
+			return
+		}
+	}
 }
 
 func (r *round) runRound() error {

@@ -32,7 +32,11 @@ func (w *Writer) verifyBatches(ctx context.Context, view *cluster.View, checkpoi
 
 // verifyShardVersion returns nil if a member has applied version of shard. It fails the lease if all members answer and none has written it.
 func (w *Writer) verifyShardVersion(ctx context.Context, view *cluster.View, origin string, shard placement.ShardIndex, version uint64) error {
-	members := placement.ListNodes(view.GetShardGroup(placement.GetShardName(w.lease.Name, origin), shard).Members)
+	group := view.GetShardGroup(placement.GetShardName(w.lease.Name, origin), shard)
+	members := placement.ListNodes(group.Members)
+	if group.Leaving != 0 && view.GetNode(group.Leaving).IsUp && !slices.Contains(members, group.Leaving) {
+		members = append(members, group.Leaving) // It can be the only node that has applied the batch.
+	}
 	lists := w.client.SendToNodes(view, members, &wire.ListVersions{Route: wire.Route{Name: w.lease.Name}, Origin: origin})
 	lists.Check = fanout.RequireBody[*wire.VersionList]
 	hasState := func(isMatch func(wire.ShardState) bool) bool {

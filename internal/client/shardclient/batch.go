@@ -40,8 +40,8 @@ func (c *Client) StartBatch(shard placement.ShardIndex, base uint64, target wire
 	}}
 }
 
-// WritePart returns once three nodes have deltas on disk. At least two are replicas that have accepted the epoch, and at least one has
-// applied them. The others store a hint. In a group of three members, two suffice if the third has failed or is late.
+// WritePart returns once deltas are durable; see placement.CopyRule. At least two copies are on replicas that have accepted the epoch, and at least one has
+// applied them. The others store a hint. In a cluster of three nodes, two suffice if the third has failed or is late.
 func (b *Batch) WritePart(ctx context.Context, deltas []byte, isLast bool) error {
 	b.part.Deltas, b.part.IsLast = deltas, isLast
 	defer func() { b.part.Deltas = nil }()
@@ -183,7 +183,7 @@ func (a *partAttempt) classifyError(err error) error {
 		default:
 		}
 	}
-	if len(a.selectReplicas(candidates)) < shardMajority {
+	if len(a.selectReplicas(candidates)) < placement.ShardMajority {
 		return cluster.MarkPermanent(fmt.Errorf("%w: %w", cluster.ErrUnavailable, a.addFullDiskCause(err)))
 	}
 	return err
@@ -197,7 +197,7 @@ func (a *partAttempt) addFullDiskCause(err error) error {
 			fullNodes = append(fullNodes, failure.Node)
 		}
 	}
-	if len(a.selectReplicas(fullNodes)) <= placement.ReplicaCount-shardMajority || wire.IsDiskFullError(err) {
+	if len(a.selectReplicas(fullNodes)) <= placement.ReplicaCount-placement.ShardMajority || wire.IsDiskFullError(err) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", wire.StatusDiskFull, err)

@@ -13,9 +13,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// shardMajority is the number of replicas that a fence or a batch needs.
-const shardMajority = placement.ReplicaCount/2 + 1
-
 // Client reads and writes the shards of one database. It is safe for concurrent use.
 type Client struct {
 	cluster *cluster.Client
@@ -49,13 +46,14 @@ func (c *Client) getShardName() string {
 	return c.lease.Name
 }
 
-// FenceShard returns once a majority of the shard's replicas reject earlier epochs.
+// FenceShard returns once two of the shard's holders reject earlier epochs. During a move, two others can still accept a batch of an earlier owner.
+// That is as harmless as one replica that does: a batch has committed content or lies beyond the database's size, and the lock object refuses its checkpoint.
 func (c *Client) FenceShard(ctx context.Context, shard placement.ShardIndex) error {
 	err := c.lease.RetryWithLease(ctx, func(ctx context.Context, view *cluster.View) error {
 		group := view.GetShardGroup(c.getShardName(), shard)
 		route := wire.Route{Name: c.getShardName(), Generation: group.Generation}
 		request := &wire.FenceShard{Claim: c.lease.BuildClaim(route, c.lease.GetEpoch()), Shard: shard}
-		return c.cluster.SendToNodes(view, group.ListShardHolders(), request).AwaitSuccesses(ctx, shardMajority)
+		return c.cluster.SendToNodes(view, group.ListShardHolders(), request).AwaitSuccesses(ctx, placement.ShardMajority)
 	})
 	if err != nil {
 		return fmt.Errorf("fence shard %d: %w", shard, err)

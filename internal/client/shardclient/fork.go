@@ -52,7 +52,7 @@ func MeasureSnapshots(ctx context.Context, client *cluster.Client, shardName str
 	err = client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		collector := client.SendToNodes(view, view.GetShardGroup(shardName, shard).ListShardHolders(), request)
 		collector.Check = fanout.RequireBody[*wire.SnapshotSpace]
-		err := collector.AwaitSuccesses(ctx, shardMajority)
+		err := collector.AwaitSuccesses(ctx, placement.ShardMajority)
 		for _, success := range collector.Successes {
 			size = max(size, success.Reply.Body.(*wire.SnapshotSpace).Size)
 		}

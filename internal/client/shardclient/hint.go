@@ -19,7 +19,7 @@ import (
 // all parts, so the caller starts the batch again. It then has a fourth receiver from the start.
 var ErrBatchInterrupted = errors.New("the batch has lost its third receiver")
 
-// ensureThirdCopy follows the acknowledgements of a majority, and returns nil once three nodes have the part.
+// ensureThirdCopy follows the acknowledgements of a majority, and returns nil once the part is durable.
 func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 	if !a.allowsHints() {
 		return nil
@@ -46,10 +46,10 @@ func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 		}
 		return nil
 	}
-	err := a.addFullDiskCause(&fanout.ShortfallError{
+	err := a.addFullDiskCause(cluster.ExplainShortfall(&fanout.ShortfallError{
 		SuccessCount: a.countCopies(), RequiredCount: placement.ReplicaCount,
 		SpareCount: len(a.group.Members) - placement.ReplicaCount, Failures: a.collector.Failures,
-	})
+	}))
 	isPending := a.collector.CountPending() > 0
 	switch {
 	case a.hasCorrectableFailure():
@@ -62,7 +62,7 @@ func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 	return err
 }
 
-// addHintReceivers sends the first part to one further member after another, until copyCount nodes have it.
+// addHintReceivers sends the first part to one further member after another, until hasCopies is true.
 // It starts with the replicas that the majority needs.
 func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
 	if !a.isMajority(a.selectReplicas(a.listCopies())) {
@@ -76,21 +76,26 @@ func (a *partAttempt) addHintReceivers(ctx context.Context, copyCount int) {
 			return
 		}
 	}
-	if a.countCopies() >= copyCount {
+	if a.hasCopies(copyCount) {
 		return
 	}
 	for _, node := range a.listHintCandidates() {
+		if a.countCopies() >= copyCount && !a.isDurableWith(node) {
+			continue
+		}
 		a.hintReceivers, a.receivers = append(a.hintReceivers, node), append(a.receivers, node)
 		if a.sendPart(node); a.awaitCopies(ctx, copyCount, timing.LateReplicaTimeout) {
 			return
 		}
-		cluster.SetFlag(&a.view.GetPeer(node).MissesBatches, true)
+		if !slices.Contains(a.listCopies(), node) {
+			cluster.SetFlag(&a.view.GetPeer(node).MissesBatches, true)
+		}
 	}
 }
 
 // listHintCandidates returns the responsive members first. Among those it prefers a replica
 // that is behind or replays its log, which needs no other node in order to apply its hints, to the standbys, and those to a leaving replica.
-// If all copies are on one host, that host's members come last.
+// A member whose copy would leave all in one failure domain comes last.
 func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 	for _, failure := range a.collector.Failures {
 		switch wire.GetStatus(failure.Err) {
@@ -106,12 +111,11 @@ func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 			candidates = append(candidates, standby.Node)
 		}
 	}
-	copies := a.listCopies()
 	getRank := func(node placement.NodeID) int {
 		switch {
 		case !a.view.GetNode(node).IsUp:
 			return 3
-		case len(copies) > 1 && a.view.GetHosts().CountHosts(append(slices.Clip(copies), node)) == 1:
+		case a.countCopies() > 1 && !a.isDurableWith(node):
 			return 2
 		case a.view.GetPeer(node).MissesBatches.Load() || node == a.group.Leaving:
 			return 1
@@ -124,12 +128,21 @@ func (a *partAttempt) listHintCandidates() (candidates []placement.NodeID) {
 
 func (a *partAttempt) countCopies() int { return len(a.acknowledged) + len(a.collector.Successes) }
 
-// awaitCopies reports whether copyCount nodes have the part within timeout.
+// hasCopies reports whether copyCount or more nodes have the part, and it is durable.
+func (a *partAttempt) hasCopies(copyCount int) bool {
+	return a.countCopies() >= copyCount && a.view.GetCopyRule().IsDurable(a.group, a.listCopies())
+}
+
+func (a *partAttempt) isDurableWith(node placement.NodeID) bool {
+	return a.view.GetCopyRule().IsDurable(a.group, append(a.listCopies(), node))
+}
+
+// awaitCopies reports whether hasCopies becomes true within timeout.
 func (a *partAttempt) awaitCopies(ctx context.Context, copyCount int, timeout time.Duration) bool {
-	if a.countCopies() >= copyCount {
+	if a.hasCopies(copyCount) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return a.collector.AwaitSuccesses(ctx, copyCount-len(a.acknowledged)) == nil
+	return a.collector.AwaitSuccesses(ctx, copyCount-len(a.acknowledged)) == nil && a.collector.AwaitCondition(ctx, func() bool { return a.hasCopies(copyCount) })
 }

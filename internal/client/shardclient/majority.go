@@ -36,13 +36,18 @@ func (a *partAttempt) awaitReplicas(ctx context.Context, listReplicas func() []p
 	return nil
 }
 
-// isMajority reports whether replicas intersect every fence, survive the loss of a host, and include one that serves reads of the part.
+// isMajority reports whether replicas are a majority of the shard's holders, and a node serves reads of the part.
 func (a *partAttempt) isMajority(replicas []placement.NodeID) bool {
-	return len(replicas) >= shardMajority && !a.view.GetHosts().NeedsAnotherHost(a.group, replicas) && len(a.removeHintReceivers(a.listCopies())) > 0
+	rule := a.view.GetCopyRule()
+	// Without hints, no further copy follows theirs.
+	if rule.AllowsTwoCopies(a.group) && !rule.IsDurable(a.group, replicas) {
+		return false
+	}
+	return rule.IsShardMajority(a.group, replicas) && len(a.removeHintReceivers(a.listCopies())) > 0
 }
 
 // recordBehindReplicas adds the replicas that have refused the part in this attempt to behindReplicas, and returns them.
-// It ignores them if a hint is impossible: after the first part, for a fork, and in a group of three members.
+// It ignores them if a hint is impossible: after the first part, for a fork, and in a cluster of three nodes.
 func (a *partAttempt) recordBehindReplicas() (nodes []placement.NodeID) {
 	if a.part.Index > 0 || !a.allowsHints() || a.part.Source.Name != "" {
 		return nil
@@ -57,9 +62,9 @@ func (a *partAttempt) recordBehindReplicas() (nodes []placement.NodeID) {
 	return nodes
 }
 
-// allowsHints is false in a group of three, which has no other member to ask, and for an empty database, which has nothing to lose.
+// allowsHints is false in a cluster of three nodes, which has no other member to ask, and for an empty database, which has nothing to lose.
 func (a *partAttempt) allowsHints() bool {
-	return len(a.group.Members) > placement.ReplicaCount && a.part.BlockCount > 0
+	return !a.view.GetCopyRule().AllowsTwoCopies(a.group) && a.part.BlockCount > 0
 }
 
 // listCopies returns the nodes that have applied the part or stored it as a hint.

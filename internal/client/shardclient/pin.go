@@ -48,7 +48,7 @@ func PinShard(ctx context.Context, client *cluster.Client, shardName string, sha
 		}
 		p.mutex.Unlock()
 		p.creations = p.sendAction(view, holders, wire.PinCreate)
-		return p.creations.AwaitSuccesses(ctx, shardMajority)
+		return p.creations.AwaitSuccesses(ctx, placement.ShardMajority)
 	})
 	if err != nil {
 		p.Release()

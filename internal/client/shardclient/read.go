@@ -118,7 +118,7 @@ func (c *Client) checkMajorityReachable(ctx context.Context, view *cluster.View,
 	if isMajorityReachable(view, nodes) {
 		return nil
 	}
-	return c.cluster.PingNodes(view, nodes).AwaitSuccesses(ctx, shardMajority)
+	return c.cluster.PingNodes(view, nodes).AwaitSuccesses(ctx, placement.ShardMajority)
 }
 
 func isMajorityReachable(view *cluster.View, nodes []placement.NodeID) bool {
@@ -128,5 +128,5 @@ func isMajorityReachable(view *cluster.View, nodes []placement.NodeID) bool {
 			reachableCount++
 		}
 	}
-	return reachableCount >= shardMajority
+	return reachableCount >= placement.ShardMajority
 }

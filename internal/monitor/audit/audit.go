@@ -48,9 +48,10 @@ func Run(ctx context.Context, network transport.Network, getMap func() *placemen
 		// A home group answers again for the moved records that only the newly silent nodes have listed.
 		hasNewSilentNode := len(reader.silentNodes) > silentCount
 		current, moved := getMap(), reader.inventories.listMovedLogs()
+		rule := placement.NewCopyRule(current)
 		audits = slices.DeleteFunc(slices.Clone(allAudits), func(a *groupAudit) bool {
 			if a.followMovedTrims(current, moved) || !a.isComplete || hasNewSilentNode {
-				a.isComplete = a.countCopies(current, reader.inventories, moved)
+				a.isComplete = a.countCopies(current, rule, reader.inventories, moved)
 			}
 			return a.isComplete
 		})

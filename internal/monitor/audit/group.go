@@ -27,11 +27,11 @@ type groupAudit struct {
 }
 
 // countCopies reports whether the group has no finding.
-func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, moved map[wire.NameHash]logCopies) bool {
+func (a *groupAudit) countCopies(clusterMap *placement.Map, rule *placement.CopyRule, stored inventories, moved map[wire.NameHash]logCopies) bool {
 	group := clusterMap.Groups[a.finding.Group]
 	a.damagedDatabases, a.laggingNodes = nil, map[placement.NodeID][]wire.NameHash{}
 	a.finding.LacksIntactReplica, a.finding.LacksCurrentReplica = false, false
-	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(clusterMap, group, stored), a.countDeficientLogs(group, stored, moved)
+	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(clusterMap, rule, group, stored), a.countDeficientLogs(rule, group, stored, moved)
 	a.finding.IsUnverified = !a.hasMajority
 	for _, member := range group.Members {
 		if stored.isVoter(member.Node, group.Index) && !stored[member.Node][group.Index].HasUnreadHints {
@@ -48,7 +48,7 @@ func (a *groupAudit) countCopies(clusterMap *placement.Map, stored inventories, 
 	return a.finding == wire.Finding{Group: group.Index}
 }
 
-func (a *groupAudit) countDeficientShards(clusterMap *placement.Map, group *placement.Group, stored inventories) (count uint32) {
+func (a *groupAudit) countDeficientShards(clusterMap *placement.Map, rule *placement.CopyRule, group *placement.Group, stored inventories) (count uint32) {
 	holders := group.ListShardHolders()
 	replicas := make([]map[shardKey]wire.ShardSummary, len(holders))
 	for index, holder := range holders {
@@ -61,16 +61,19 @@ func (a *groupAudit) countDeficientShards(clusterMap *placement.Map, group *plac
 	}
 	getVersions := sync.OnceValue(func() map[shardKey]uint64 { return stored.computeRestorableVersions(group.Index) })
 	minCurrentCount := 1
-	if len(group.Members) == placement.ReplicaCount {
+	if rule.AllowsTwoCopies(group) {
 		minCurrentCount = 2 // The group has no hints.
 	}
 	for _, required := range a.shards {
 		var laggingNodes []placement.NodeID
+		completeNodes := make([]placement.NodeID, 0, placement.ReplicaCount+1)
 		isLost, currentCount := true, 0
 		for index, holder := range holders {
 			replica := replicas[index][required.shardKey]
 			if replica.AppliedLSN < required.version || replica.Condition != wire.ShardIntact {
 				laggingNodes = append(laggingNodes, holder)
+			} else {
+				completeNodes = append(completeNodes, holder)
 			}
 			// Clients may reach a node that the audit does not.
 			if replica.AppliedLSN >= required.version || stored[holder] == nil && clusterMap.GetNode(holder).IsUp {
@@ -79,7 +82,7 @@ func (a *groupAudit) countDeficientShards(clusterMap *placement.Map, group *plac
 			isLost = isLost && (replica.AppliedLSN < required.version || replica.Condition == wire.ShardUnpatchable)
 		}
 		a.finding.LacksCurrentReplica = a.finding.LacksCurrentReplica || currentCount < minCurrentCount
-		if len(holders)-len(laggingNodes) < placement.ReplicaCount {
+		if !rule.HasAllShardCopies(group, completeNodes) {
 			count++
 			a.addLaggingNodes(laggingNodes)
 		}
@@ -92,7 +95,7 @@ func (a *groupAudit) countDeficientShards(clusterMap *placement.Map, group *plac
 	return count
 }
 
-func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventories, moved map[wire.NameHash]logCopies) (count uint32) {
+func (a *groupAudit) countDeficientLogs(rule *placement.CopyRule, group *placement.Group, stored inventories, moved map[wire.NameHash]logCopies) (count uint32) {
 	members := placement.ListNodes(group.Members)
 	holders := members
 	if group.ChangeGeneration != 0 {
@@ -108,9 +111,15 @@ func (a *groupAudit) countDeficientLogs(group *placement.Group, stored inventori
 			}
 		}
 	}
+	countCopies := func(nodes []placement.NodeID) int {
+		if rule.IsDurable(group, nodes) {
+			return len(nodes)
+		}
+		return min(len(nodes), placement.ReplicaCount-1)
+	}
 	for _, required := range a.logs {
 		copies := copiesByDatabase[required.database]
-		copyCount, completeNodes := copies.findFewestCopies(required, moved[required.database], countCommitCopies(group))
+		copyCount, completeNodes := copies.findFewestCopies(required, moved[required.database], countCommitCopies(group), countCopies)
 		if copyCount < placement.ReplicaCount {
 			count++
 			isComplete := func(node placement.NodeID) bool { return slices.Contains(completeNodes, node) }

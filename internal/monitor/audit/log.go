@@ -25,9 +25,11 @@ func (c logCopy) findOriginEpoch(lsn uint64) uint64 {
 // logCopies are the members' parts of one log. A member that has trimmed a record or a chunk counts as a copy of it.
 type logCopies []logCopy
 
-// findFewestCopies returns the lowest number of copies of any record or chunk for which the group answers, and the nodes
+// findFewestCopies returns the lowest countCopies of any record or chunk for which the group answers, and the nodes
 // that have those copies. It ignores a chunk on fewer than commitCopyCount nodes, which no record can index.
-func (l logCopies) findFewestCopies(required logRequirement, moved logCopies, commitCopyCount int) (count int, nodes []placement.NodeID) {
+func (l logCopies) findFewestCopies(
+	required logRequirement, moved logCopies, commitCopyCount int, countCopies func([]placement.NodeID) int,
+) (count int, nodes []placement.NodeID) {
 	count = placement.ReplicaCount
 	var holders []placement.NodeID
 	checkRecord := func(lsn uint64) {
@@ -36,8 +38,8 @@ func (l logCopies) findFewestCopies(required logRequirement, moved logCopies, co
 		if needsCheckpoint := len(holders) > 0 && required.isHome && commitCopyCount < placement.ReplicaCount; !needsCheckpoint {
 			holders = l.appendRecordHolders(holders[:0], lsn)
 		}
-		if len(holders) < count && l.isRequired(lsn, required, moved) {
-			count, nodes = len(holders), slices.Clone(holders)
+		if countCopies(holders) < count && l.isRequired(lsn, required, moved) {
+			count, nodes = countCopies(holders), slices.Clone(holders)
 		}
 	}
 	// The number of copies can fall only where one member's records start or end.
@@ -52,8 +54,8 @@ func (l logCopies) findFewestCopies(required logRequirement, moved logCopies, co
 	}
 	for _, chunk := range l.listChunks() {
 		holders = l.appendTrimmedNodes(chunk.intactNodes, chunk.lsn)
-		if len(holders)+chunk.corruptCount >= commitCopyCount && len(holders) < count && l.isRequired(chunk.lsn, required, moved) {
-			count, nodes = len(holders), holders
+		if len(holders)+chunk.corruptCount >= commitCopyCount && countCopies(holders) < count && l.isRequired(chunk.lsn, required, moved) {
+			count, nodes = countCopies(holders), holders
 		}
 	}
 	return count, nodes

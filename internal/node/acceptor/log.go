@@ -1,10 +1,9 @@
 package acceptor
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -34,11 +33,19 @@ func CheckConflict(name string, slot Slot, epoch uint64, position wire.Position)
 	return nil
 }
 
-// SelectTrimPosition returns the highest position that majority of the home members' checkpoints have
-// reached, or the zero position if there are fewer. Such a checkpoint is final, so a trim needs no epoch.
-func SelectTrimPosition(checkpoints []wire.Position, majority int) wire.Position {
-	if len(checkpoints) < majority {
-		return wire.Position{}
+// SelectTrimPosition returns the highest position that a durable set of the home members has reached, or else the zero position.
+// checkpoints has the position of each of members. Such a set is a majority, so its checkpoint is final, and a trim needs no epoch.
+func SelectTrimPosition(members []placement.NodeID, checkpoints []wire.Position, isDurable func([]placement.NodeID) bool) (selected wire.Position) {
+	for _, candidate := range checkpoints {
+		var holders []placement.NodeID
+		for index, checkpoint := range checkpoints {
+			if checkpoint.LSN >= candidate.LSN {
+				holders = append(holders, members[index])
+			}
+		}
+		if candidate.LSN > selected.LSN && isDurable(holders) {
+			selected = candidate
+		}
 	}
-	return slices.SortedFunc(slices.Values(checkpoints), func(left, right wire.Position) int { return cmp.Compare(right.LSN, left.LSN) })[majority-1]
+	return selected
 }

@@ -45,7 +45,8 @@ func TestSelectTrimPosition(t *testing.T) {
 		for _, lsn := range lsns {
 			checkpoints = append(checkpoints, wire.Position{LSN: lsn})
 		}
-		require.Equal(t, expected, SelectTrimPosition(checkpoints, 3).LSN, "checkpoints %v", lsns)
+		hasThree := func(nodes []placement.NodeID) bool { return len(nodes) >= 3 }
+		require.Equal(t, expected, SelectTrimPosition([]placement.NodeID{1, 2, 3, 4, 5}, checkpoints, hasThree).LSN, "checkpoints %v", lsns)
 	}
 }
 

@@ -29,7 +29,10 @@ func (c Copies) IsSufficientWithout(corruptIndexes []int) bool {
 }
 
 // CanOmitReplicated reports whether IsReplicated applies in row. During a member change, a source can be a former member.
-func CanOmitReplicated(row *placement.Group) bool { return row.ChangeGeneration == 0 }
+// In a group that has three members in one failure domain, three copies need not be durable.
+func CanOmitReplicated(rule *placement.CopyRule, row *placement.Group) bool {
+	return row.ChangeGeneration == 0 && rule.IsEveryMajorityDurable(row)
+}
 
 // IsReplicated reports whether a node need not copy a record that otherCount other members hold, even if it
 // has once acknowledged it. Any three members intersect every majority.

@@ -36,7 +36,7 @@ func (r *Repairer) collectHints(self *placement.Node, inventory *groupInventory)
 	return hints
 }
 
-// dropObsoleteHints drops the hints whose version is on three intact replicas or in the
+// dropObsoleteHints drops the hints whose version is on all replicas, intact, or in the
 // node's own intact copy, and those of a database that has since been emptied.
 func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *groupInventory) {
 	group := inventory.group
@@ -46,7 +46,7 @@ func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *group
 	ownList := r.ListShards([]placement.GroupIndex{group.Index})
 	own := newListing(clusterMap.GetNode(r.options.NodeID), ownList)
 	own.shards = ownList.Shards
-	obsoleteVersions, replicaVersions := make(map[shardstore.Key]uint64), make(map[shardstore.Key][]uint64)
+	obsoleteVersions, replicaVersions := make(map[shardstore.Key]uint64), make(map[shardstore.Key]map[placement.NodeID]uint64)
 	for _, answer := range append([]listing{own}, inventory.listings...) {
 		for _, state := range answer.shards {
 			key := shardstore.GetKey(&state)
@@ -55,17 +55,22 @@ func (r *Repairer) dropObsoleteHints(clusterMap *placement.Map, inventory *group
 				obsoleteVersions[key] = max(obsoleteVersions[key], state.AppliedLSN)
 			}
 			if isIntact && isHolder(group, answer.node.ID) {
-				replicaVersions[key] = append(replicaVersions[key], state.AppliedLSN)
+				if replicaVersions[key] == nil {
+					replicaVersions[key] = make(map[placement.NodeID]uint64)
+				}
+				replicaVersions[key][answer.node.ID] = state.AppliedLSN
 			}
 		}
 	}
 	r.options.Hints.DropHints(group.Index, func(key shardstore.Key) uint64 {
-		versions := replicaVersions[key]
-		if len(versions) < placement.ReplicaCount {
-			return obsoleteVersions[key]
+		obsoleteVersion, versions := obsoleteVersions[key], replicaVersions[key]
+		for _, holder := range group.ListShardHolders() {
+			current := slices.DeleteFunc(group.ListShardHolders(), func(node placement.NodeID) bool { return versions[node] < versions[holder] })
+			if r.copyRules.GetRule(clusterMap).HasAllShardCopies(group, current) {
+				obsoleteVersion = max(obsoleteVersion, versions[holder])
+			}
 		}
-		slices.Sort(versions)
-		return max(obsoleteVersions[key], versions[len(versions)-placement.ReplicaCount])
+		return obsoleteVersion
 	})
 }
 

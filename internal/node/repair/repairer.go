@@ -77,6 +77,7 @@ type Repairer struct {
 	feedback    *feedback
 	throttle    *throttle
 	roundSignal chan struct{}
+	copyRules   placement.CopyRuleCache
 	// laterPassThrottle is for the passes of a catch-up after the first. One must fit between two batches, so they do not queue behind copies.
 	laterPassThrottle                    *throttle
 	sourceThrottle, verificationThrottle *throttle

@@ -119,13 +119,6 @@ func (h HostTable) CountHosts(nodes []NodeID) int {
 	return len(slices.Compact(hosts))
 }
 
-// NeedsAnotherHost reports whether a checkpoint that holders have acknowledged must wait for a replica
-// of group on another host. A replica often moves within its host, and both ends are shard holders.
-// If two replicas share a host, as release 0.1.0 allows, the wait would make the third a single point of failure.
-func (h HostTable) NeedsAnotherHost(group *Group, holders []NodeID) bool {
-	return h.CountHosts(holders) == 1 && h.CountHosts(ListNodes(group.Members[:ReplicaCount])) == ReplicaCount
-}
-
 // ListNodesInState returns the nodes that have an address and one of states.
 func (m *Map) ListNodesInState(states ...NodeState) []NodeID {
 	var nodes []NodeID

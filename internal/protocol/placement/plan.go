@@ -46,6 +46,7 @@ type planner struct {
 	// base is the map before this plan.
 	base     *Map
 	observer Observer
+	copyRule *CopyRule
 	// isTarget and incomingCounts are indexed by NodeID.
 	isTarget       []bool
 	incomingCounts []int
@@ -90,14 +91,13 @@ func (p *planner) applyFirstStep(steps ...func(Group) bool) {
 func newPlanner(editor *Editor, observer Observer) *planner {
 	base := editor.current
 	p := &planner{
-		editor: editor, base: base, observer: observer,
+		editor: editor, base: base, observer: observer, copyRule: NewCopyRule(base),
 		isTarget: make([]bool, len(base.Nodes)+1), incomingCounts: make([]int, len(base.Nodes)+1),
 	}
 	var targets []NodeID
-	usesZones := base.UsesZones()
-	for _, node := range base.Nodes {
-		if node.State == NodeActive && node.IsUp && observer.HasFreeSpace(node.ID) && (node.Zone != "" || !usesZones) {
-			targets, p.isTarget[node.ID] = append(targets, node.ID), true
+	for _, id := range base.ListEligibleNodes(NodeActive) {
+		if base.GetNode(id).IsUp && observer.HasFreeSpace(id) {
+			targets, p.isTarget[id] = append(targets, id), true
 		}
 	}
 	p.balancer = newBalancer(base, targets)

@@ -113,10 +113,18 @@ func (p *planner) tryRemoval(group Group, index int) bool {
 	return true
 }
 
+// addMember adds a standby. maxIncomingCount does not delay the first, without which no commit succeeds while one member fails.
 func (p *planner) addMember(group Group) bool {
 	index := len(group.Members)
-	return index < p.groupSize && p.canChangeMember(&group, index) &&
-		p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true}))
+	if index >= p.groupSize || !p.canChangeMember(&group, index) {
+		return false
+	}
+	addition := p.findMove(group.Members, index, moveFilter{allowsSwap: true})
+	if index > ReplicaCount || addition.target == 0 {
+		return p.tryMove(group, addition)
+	}
+	p.startMove(group, addition)
+	return true
 }
 
 // tracksReplaced reports whether ListsAllReplaced will hold after a change of the group's changing slot, or of any if it has none.

@@ -51,6 +51,9 @@ func CreateMap(layout Layout, leaseDuration time.Duration, nodes []Node) (*Map, 
 		return nil, errors.New("no placement separates both the hosts and the zones, expected all nodes of a host in one zone")
 	}
 	newBalancer(m, targets).optimizeGroups(m.Groups)
+	if m.UsesZones() {
+		m.Settings.ZoneMode = ZonesEnabled
+	}
 	return m, nil
 }
 

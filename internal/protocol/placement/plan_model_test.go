@@ -194,7 +194,7 @@ func (m *model) findViolation(previous, next *Group) string {
 func (m *model) checkConverged() {
 	m.t.Helper()
 	racks, activeCount := newRackTable(m.current), 0
-	activeRacks, hostSizes, capacity := map[int]bool{}, map[string]int{}, 0
+	activeRacks, hostSizes, capacity := map[NodeID]bool{}, map[string]int{}, 0
 	for _, node := range m.current.Nodes {
 		if node.State == NodeActive {
 			activeCount++

@@ -24,14 +24,14 @@ func (p *planner) promoteStandby(group Group) bool {
 	return false
 }
 
-// canAwaitReturn reports whether the replica at index, which is down, keeps its role until it is lost. Two shard holders must accept
+// canAwaitReturn reports whether the replica at index, which is down, keeps its role until it is lost. A majority of the shard holders must accept
 // batches, so that hints keep new commits on three disks. Most nodes return long before a copy of their shards could end.
 func (p *planner) canAwaitReturn(group *Group, index int) bool {
 	available := slices.DeleteFunc(group.ListShardHolders(), func(holder NodeID) bool {
 		member, isMember := group.FindMember(holder)
 		return !p.base.GetNode(holder).IsUp || !p.observer.HasFreeSpace(holder) || isMember && p.observer.GetProgress(group, member).NeedsRebuild
 	})
-	return p.base.GetNode(group.Members[index].Node).State == NodeActive && len(available) >= ReplicaCount-1
+	return p.base.GetNode(group.Members[index].Node).State == NodeActive && p.copyRule.IsShardMajority(group, available)
 }
 
 // distributeRebuild moves the role of a replica that has lost its shards to a node with fewer groups to copy.

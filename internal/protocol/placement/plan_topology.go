@@ -23,7 +23,7 @@ const (
 type topology struct {
 	racks rackTable
 	hosts HostTable
-	// hostSizes counts the active nodes of each host.
+	// hostSizes counts the active, eligible nodes of each host.
 	hostSizes []int
 	// minLargeHostSize is the size from which even load needs two members of some groups on a host.
 	minLargeHostSize int
@@ -34,6 +34,8 @@ type topology struct {
 	// usesZones is Map.UsesZones. The next fields matter only then.
 	usesZones bool
 	zones     HostTable
+	// lacksZone is indexed by NodeID. Such a node can be a member only if it was lost or draining when the zones began to apply.
+	lacksZone []bool
 	// zoneCount counts the zones that have an active or a lost node.
 	zoneCount int
 	// zoneCapacity is the number of members that the zones' active nodes can give a group.
@@ -44,17 +46,18 @@ type topology struct {
 
 func newTopology(m *Map) *topology {
 	t := &topology{racks: newRackTable(m), hosts: NewHostTable(m.Nodes), hostSizes: make([]int, len(m.Nodes)+1)}
+	t.usesZones, t.lacksZone = m.UsesZones(), make([]bool, len(m.Nodes)+1)
 	for _, node := range m.Nodes {
-		if node.State == NodeActive {
+		if t.lacksZone[node.ID] = t.usesZones && node.Zone == ""; node.State == NodeActive && !t.lacksZone[node.ID] {
 			t.hostSizes[t.hosts[node.ID]]++
 		}
 	}
 	t.minLargeHostSize, t.replicaScales = computeMinLargeHostSize(t.hostSizes), computeScales(m)
-	nodes := m.ListNodesInState(NodeActive, NodeLost)
+	nodes := m.ListEligibleNodes(NodeActive, NodeLost)
 	t.enforcesHosts = t.hosts.CountHosts(nodes) >= ReplicaCount
-	if t.usesZones = m.UsesZones(); t.usesZones {
+	if t.usesZones {
 		t.zones = NewZoneTable(m)
-		t.zoneCapacity = t.zones.countPermittedMembers(m.ListNodesInState(NodeActive))
+		t.zoneCapacity = t.zones.countPermittedMembers(m.ListEligibleNodes(NodeActive))
 		t.zoneCount = t.zones.CountHosts(nodes)
 		t.enforcesZoneReplicas = t.zoneCount >= ReplicaCount
 		t.enforcesZoneMembers = t.enforcesZoneReplicas || t.zones.countPermittedMembers(nodes) > ReplicaCount
@@ -118,6 +121,14 @@ func (t *topology) computePenalty(members []Member) int {
 	}
 	if t.usesZones {
 		violations = t.zones.countViolations(members)
+		for index, member := range members {
+			// The node may be in the zone of any other.
+			if t.lacksZone[member.Node] {
+				if violations.excessMemberCount++; index < ReplicaCount {
+					violations.replicaPairCount++
+				}
+			}
+		}
 		penalty += violations.excessMemberCount*excessZoneMemberPenalty + violations.replicaPairCount*sharedReplicaZonePenalty
 	}
 	return penalty + t.racks.computePenalty(members)
@@ -130,7 +141,15 @@ func (t *topology) allowsChange(members, next []Member) bool {
 		before, after := domains.countViolations(members), domains.countViolations(next)
 		return (!enforcesReplicas || after.replicaPairCount <= before.replicaPairCount) && (!enforcesMembers || after.excessMemberCount <= before.excessMemberCount)
 	}
-	return isWithinLimits(t.hosts, t.enforcesHosts, t.enforcesHosts) && (!t.usesZones || isWithinLimits(t.zones, t.enforcesZoneReplicas, t.enforcesZoneMembers))
+	return isWithinLimits(t.hosts, t.enforcesHosts, t.enforcesHosts) &&
+		(!t.usesZones || isWithinLimits(t.zones, t.enforcesZoneReplicas, t.enforcesZoneMembers) && t.keepsSecondZone(members, next))
+}
+
+// keepsSecondZone reports whether next has replicas, and members, in two zones if members has. With three zones the limits imply that.
+func (t *topology) keepsSecondZone(members, next []Member) bool {
+	isInOneZone := func(roles []Member) bool { return !t.zones.spansDomains(ListNodes(roles)) }
+	return t.zoneCount != 2 || len(members) < ReplicaCount ||
+		(isInOneZone(members) || !isInOneZone(next)) && (isInOneZone(members[:ReplicaCount]) || !isInOneZone(next[:ReplicaCount]))
 }
 
 // isZoneClosed is a quick test for most of the swaps that allowsChange refuses: those that exceed a limit in the zone of target.
@@ -145,27 +164,29 @@ func (t *topology) isZoneClosed(members []Member, index int, target NodeID) bool
 
 // hasViolation reports whether members exceed a limit of a host, or one of a zone that can be kept.
 func (t *topology) hasViolation(members []Member) bool {
-	return t.hosts.hasViolation(members) || t.enforcesZoneReplicas && t.zones.hasViolation(members)
+	return t.hosts.hasViolation(members) || t.enforcesZoneReplicas && t.zones.hasViolation(members) ||
+		slices.ContainsFunc(members, func(member Member) bool { return t.lacksZone[member.Node] })
 }
 
-// isExcessMember reports whether the host or the zone of node has too many of members.
+// isExcessMember reports whether the host or the zone of node has too many of members, or node lacks a zone.
 func (t *topology) isExcessMember(members []Member, node NodeID) bool {
-	return t.hosts.countColocated(members, node) > maxHostMemberCount || t.enforcesZoneMembers && t.zones.countColocated(members, node) > maxHostMemberCount
+	return t.lacksZone[node] || t.hosts.countColocated(members, node) > maxHostMemberCount ||
+		t.enforcesZoneMembers && t.zones.countColocated(members, node) > maxHostMemberCount
 }
 
-// rackTable maps a NodeID to a rack number. A node without a rack name is alone in its rack, and each zone has its own rack names.
-type rackTable []int
+// rackTable maps a NodeID to the lowest NodeID in the same rack. A node without a rack name is alone in its rack, and each zone has its own rack names.
+type rackTable []NodeID
 
 func newRackTable(m *Map) rackTable {
 	type rackKey struct{ zone, name string }
-	racks, numbers, usesZones := make(rackTable, len(m.Nodes)+1), map[rackKey]int{}, m.UsesZones()
+	racks, numbers, usesZones := make(rackTable, len(m.Nodes)+1), map[rackKey]NodeID{}, m.UsesZones()
 	for _, node := range m.Nodes {
 		key := rackKey{name: node.Rack}
 		if usesZones {
 			key.zone = node.Zone
 		}
 		if numbers[key] == 0 || node.Rack == "" {
-			numbers[key] = int(node.ID)
+			numbers[key] = node.ID
 		}
 		racks[node.ID] = numbers[key]
 	}

@@ -28,6 +28,7 @@ type Settings struct {
 	ClusterVersion uint32
 	// LossVersion is the highest Group.LossVersion.
 	LossVersion uint64
+	ZoneMode    ZoneMode
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -35,6 +36,7 @@ func (s *Settings) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		codec.CodeInteger(c, &s.ClusterVersion)
 		codec.CodeInteger(c, &s.LossVersion)
+		codec.CodeInteger(c, &s.ZoneMode)
 	})
 }
 

@@ -18,6 +18,14 @@ type Response struct {
 	Err error
 }
 
+// ListNodes returns the sender of each response.
+func ListNodes(responses []Response) (nodes []placement.NodeID) {
+	for _, response := range responses {
+		nodes = append(nodes, response.Node)
+	}
+	return nodes
+}
+
 // Collector gathers responses. Its methods are for one goroutine.
 type Collector struct {
 	// Check, if set, turns a successful response into a failure by returning an error.
