@@ -54,8 +54,8 @@ func newBackupCreateCommand(flags *backupFlags) *cobra.Command {
 		Use:   "create URL",
 		Short: "Add one restore point for each database that has changed",
 		Long: `Upload the blocks that have changed since the last restore point of each database and snapshot,
-and record deletions. It takes no lease. A database that fails does not stop the others,
-and sets exit status 1.`,
+and record deletions. It first reads that point, and replaces a damaged one. It takes no lease.
+A database that fails does not stop the others, and sets exit status 1.`,
 		Example: "  picket backup create s3://backups/picket --key-file backup.key",
 	}
 	command.Flags().BoolVar(&copier.ForcesBase, "full", false, "upload all blocks, so that the new points need no earlier object")
@@ -70,6 +70,9 @@ and sets exit status 1.`,
 		for index, pass := range passes {
 			if pass.Err != nil {
 				pass.Upload = archive.Upload{Kind: "failed"}
+			}
+			if !pass.LossTime.IsZero() {
+				command.PrintErrf("picket: %v: %s\n", catalog.ParseLockName(pass.Name), archive.DescribeLoss(pass.LossTime))
 			}
 			results[index] = passResult{newBackupSubject(pass.Name, pass.Err), pass.Upload}
 			counts[pass.Kind]++

@@ -17,6 +17,7 @@ type pruneResult struct {
 
 func newBackupPruneCommand(flags *backupFlags) *cobra.Command {
 	var retention time.Duration
+	var discardsLost bool
 	command := &cobra.Command{
 		Use:   "prune URL --retain DURATION",
 		Short: "Delete what no restore within the retention needs",
@@ -25,10 +26,17 @@ stays unless the database has been deleted for that long. It is safe beside a ru
 		Example: "  picket backup prune s3://backups/picket --retain 7d",
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
+			if err := backups.CheckSupport(command.Context()); err != nil {
+				return err
+			}
 			cutoff := time.Now().Add(-retention)
 			regroupErr := backup.RegroupBundles(command.Context(), backups, archive.Regrouping{Cutoff: cutoff, ExpiryTime: cutoff})
 			results, err := mapSeries(command, backups, func(series archive.Series) pruneResult {
-				pruned, err := series.Prune(command.Context(), cutoff, "")
+				prune := series.Prune
+				if discardsLost {
+					prune = series.PruneLostCommits
+				}
+				pruned, err := prune(command.Context(), cutoff, "")
 				return pruneResult{newBackupSubject(pruned.Name, err), pruned.ObjectCount}
 			})
 			if err != nil {
@@ -46,6 +54,7 @@ stays unless the database has been deleted for that long. It is safe beside a ru
 		}),
 	}
 	addRetainFlag(command, &retention, "")
+	command.Flags().BoolVar(&discardsLost, "discard-lost", false, "also delete expired commits that the cluster may have lost")
 	_ = command.MarkFlagRequired("retain") // The flag exists.
 	return command
 }

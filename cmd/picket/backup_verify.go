@@ -19,7 +19,7 @@ func newBackupVerifyCommand(flags *backupFlags) *cobra.Command {
 		Use:   "verify URL",
 		Short: "Find missing, truncated and altered objects",
 		Long: `Download and check every object that a restore needs. Damage sets exit status 1.
-"picket backup create --full --prefix NAME" then gives that database an intact point.`,
+"picket backup create" then gives each affected database an intact point.`,
 		Example: "  picket backup verify s3://backups/picket",
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {

@@ -5,6 +5,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -34,6 +35,9 @@ type Copier struct {
 	Prefix  string
 	// ForcesBase makes each pass upload all blocks.
 	ForcesBase bool
+
+	// verifiesContent makes a pass read the newest state of the archive before it relies on that. A service has audits instead.
+	verifiesContent bool
 }
 
 // target is a series that may need a pass.
@@ -45,8 +49,14 @@ type target struct {
 	listTime time.Time
 	// history is that of the cluster after the listing.
 	history *placement.History
+	// absenceTime is a time at which the cluster had no database of this series, or zero if none is known.
+	absenceTime time.Time
 	// logStartTime is that of archive.Writer.
 	logStartTime time.Time
+	// needsBase says that the newest point is damaged.
+	needsBase bool
+	// logs is shared by the targets of one listing.
+	logs *archive.LogReader
 }
 
 // PassResult is the outcome of the block pass of one database or snapshot.
@@ -55,7 +65,9 @@ type PassResult struct {
 	Name string
 	archive.Upload
 	Err error
-	// previousTime is that of the newest point before the pass, or zero.
+	// LossTime is zero, or the time of the last commit of the archive that the cluster may have lost.
+	LossTime time.Time
+	// previousTime is the scan time of the newest point before the pass, or zero.
 	previousTime time.Time
 	// The archive has the content at position, with every commit from before stateTime, and none from after positionTime.
 	position                wire.Position
@@ -85,9 +97,11 @@ func (c *Copier) CopyAll(ctx context.Context, progress *catalog.Progress) ([]Pas
 		return nil, err
 	}
 	progress.AddTotal(int64(len(targets)))
+	verifier := *c
+	verifier.verifiesContent = true
 	results := MapInParallel(targets, func(copied target) PassResult {
 		defer progress.AddCompleted(1)
-		return c.runPass(ctx, copied)
+		return verifier.runPass(ctx, copied)
 	})
 	return slices.DeleteFunc(results, func(result PassResult) bool { return result.Name == "" && result.Err == nil }), nil
 }
@@ -104,20 +118,23 @@ func (c *Copier) listTargets(ctx context.Context) (targets []target, states []wi
 	} else if err := c.Archive.CheckHistory(history); err != nil {
 		return nil, nil, err
 	}
-	isListed := map[string]bool{}
+	isListed, logs := map[string]bool{}, c.Archive.NewLogReader()
 	for _, state := range states {
 		if !state.Last.Exists {
 			continue
 		}
 		series := c.Archive.GetSeries(state.Name)
 		if isListed[series.ID] = true; c.isSelected(state.Name) {
-			targets = append(targets, target{series: series, name: state.Name, position: state.Last, listTime: listTime, history: history})
+			targets = append(targets, target{series: series, name: state.Name, position: state.Last, listTime: listTime, history: history, logs: logs})
 		}
+	}
+	if err := c.Archive.CheckDescriptor(ctx); err != nil {
+		return nil, nil, err
 	}
 	stored, err := c.Archive.ListSeries(ctx)
 	for _, series := range stored {
 		if !isListed[series.ID] {
-			targets = append(targets, target{series: series, listTime: listTime, history: history})
+			targets = append(targets, target{series: series, listTime: listTime, history: history, logs: logs})
 		}
 	}
 	return targets, states, err
@@ -141,14 +158,31 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 	if err != nil {
 		return err
 	}
-	writer.LogStartTime = copied.logStartTime
-	newest := writer.Newest
+	newest := writer.NewestIntact
 	hasState := newest != nil && newest.Position.Exists && c.isSelected(newest.Name)
 	if hasState {
-		result.Name, result.previousTime = newest.Name, newest.Time
+		result.Name, result.previousTime = newest.Name, newest.GetScanTime()
 	}
-	if result.Name == "" || hasState && writer.IsCurrent(copied.position, copied.history) && !c.ForcesBase {
+	if result.Name == "" && newest == nil && writer.Damage != nil {
+		return fmt.Errorf("%w; the cluster has no database of that series, so delete the objects in series/%s", writer.Damage, copied.series.ID)
+	} else if result.Name == "" {
 		return nil
+	}
+	if c.verifiesContent && copied.name != "" && hasState && !c.ForcesBase {
+		audit, err := copied.logs.AuditSeries(ctx, copied.series, true)
+		if err != nil {
+			return err
+		} else if audit.Damage != nil {
+			copied.logStartTime, copied.needsBase = time.Now(), audit.NeedsBase
+		}
+	}
+	forcesBase := c.ForcesBase || copied.needsBase
+	if writer.LogStartTime = copied.logStartTime; hasState && writer.IsCurrent(copied.position, copied.history) && !forcesBase {
+		return nil
+	}
+	tip, err := writer.FindTip(ctx, copied.logs, copied.position, copied.history)
+	if err != nil {
+		return err
 	}
 	result.position, result.stateTime = wire.Position{}, time.Now()
 	err = c.Catalog.ScanBlocks(ctx, catalog.ParseLockName(result.Name), func(source volume.BlockScanner) error {
@@ -159,7 +193,13 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		}
 		// An increment would keep the rows of the deleted database beyond the retention.
 		isNameReused := hasState && state.AbsentLSN > newest.Position.LSN
-		result.Upload, err = writer.AddState(ctx, result.Name, source, c.ForcesBase || isNameReused)
+		if placement.GetDatabaseName(result.Name) != result.Name && state.Checkpoint.CloneTime != 0 {
+			writer.CreationTime = time.UnixMilli(state.Checkpoint.CloneTime)
+		}
+		writer.LossTime = tip.FindLossTime(result.position, source.GetHistory())
+		if result.Upload, err = writer.AddState(ctx, result.Name, source, forcesBase || isNameReused); err == nil && result.Upload != archive.Unchanged {
+			result.LossTime = writer.LossTime
+		}
 		return err
 	})
 	switch isMissing := errors.Is(err, quorum.ErrNotFound); {
@@ -173,7 +213,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 }
 
 func (c *Copier) recordDeletion(ctx context.Context, writer *archive.Writer) (archive.Upload, error) {
-	state, err := c.Catalog.FetchLockState(ctx, writer.Newest.Name)
+	state, err := c.Catalog.FetchLockState(ctx, writer.NewestIntact.Name)
 	if err == nil {
 		return archive.Upload{}, archive.ErrConflict // The name has been reused since the scan.
 	} else if !errors.Is(err, quorum.ErrNotFound) {

@@ -109,6 +109,13 @@ func (t *chainTable) trimChains(name string, stateTime time.Time) {
 	}
 }
 
+// forgetName deletes all chains of one database.
+func (t *chainTable) forgetName(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.byName, name)
+}
+
 // deleteChains forgets the databases that isKept rejects, and that have no record since idleTime.
 func (t *chainTable) deleteChains(idleTime time.Time, isKept map[string]bool) {
 	t.mutex.Lock()

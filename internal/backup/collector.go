@@ -35,7 +35,9 @@ type collector struct {
 	archive       *archive.Archive
 	prefix        string
 	reportFailure func(error)
-	chains        chainTable
+	// getHistory returns the latest known history of the cluster.
+	getHistory func() *placement.History
+	chains     chainTable
 	// member is the name of the service's lease.
 	member atomic.Pointer[string]
 
@@ -55,12 +57,13 @@ type bundle struct {
 	size int
 	// firstTime is that of its earliest record.
 	firstTime int64
+	openTime  time.Time
 	// uploadErr is that of the latest attempt.
 	uploadErr error
 }
 
-func newCollector(copier *Copier, reportFailure func(error)) *collector {
-	c := &collector{archive: copier.Archive, prefix: copier.Prefix, reportFailure: reportFailure}
+func newCollector(copier *Copier, getHistory func() *placement.History, reportFailure func(error)) *collector {
+	c := &collector{archive: copier.Archive, prefix: copier.Prefix, reportFailure: reportFailure, getHistory: getHistory}
 	c.bundles = make(chan *bundle, 2*maxCollectedSize/archive.MaxLogObjectSize+2*maxSmallUploadCount)
 	c.member.Store(new(""))
 	return c
@@ -88,12 +91,17 @@ func (*collector) FinishBatch(transport.TrafficClass) {}
 
 // validateRequest returns an upper bound of the bytes that request adds to a bundle.
 func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardRecords) (size int, err error) {
+	history := c.getHistory()
 	for _, log := range request.Logs {
 		if peer.IsReadOnly || !peer.CanAccess(placement.GetDatabaseName(log.Name)) {
 			return 0, fmt.Errorf("%w: the certificate does not allow writes to %q", wire.StatusDenied, log.Name)
 		}
 		if wire.ValidateLockName(log.Name) != nil || !strings.HasPrefix(log.Name, c.prefix) || len(log.Records) == 0 {
 			return 0, fmt.Errorf("%w: %d records for %q, expected some for a name that starts with %q", wire.StatusInvalid, len(log.Records), log.Name, c.prefix)
+		}
+		// The owner repeats the request, so a timeline that the service has yet to learn causes no gap.
+		if err := c.archive.CheckTimeline(history, log.TimelineID); err != nil {
+			return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
 		}
 		for index := range log.Records {
 			if err := archive.ValidateRecord(&log.Records[index].Record); err != nil {
@@ -127,7 +135,7 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 		c.sealBundleLocked()
 	}
 	if c.open == nil {
-		c.open = &bundle{runs: map[string][]archive.Run{}, firstTime: now.UnixMicro()}
+		c.open = &bundle{runs: map[string][]archive.Run{}, firstTime: now.UnixMicro(), openTime: now}
 		c.unstored = append(c.unstored, c.open)
 	}
 	c.open.size += size
@@ -178,14 +186,32 @@ func (c *collector) getStoredTime() time.Time {
 	return time.UnixMicro(storedTime)
 }
 
-// getUploadError returns the reason why the oldest unstored bundle is not in the bucket, or nil if no attempt has failed.
+// getUploadError returns the reason why the oldest unstored bundle is not in the bucket, or nil if no attempt has failed or is overdue.
 func (c *collector) getUploadError() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.unstored) == 0 {
 		return nil
 	}
-	return c.unstored[0].uploadErr
+	oldest := c.unstored[0]
+	if age := time.Since(oldest.openTime); oldest.uploadErr == nil && age > responseTimeout {
+		return fmt.Errorf("the bucket has not stored the log of the last %v", age.Round(time.Second))
+	}
+	return oldest.uploadErr
+}
+
+// awaitUploads waits until the bucket has every record that has been accepted before the call.
+func (c *collector) awaitUploads(ctx context.Context) error {
+	startTime := time.Now()
+	hasPendingUpload := func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		return slices.ContainsFunc(c.unstored, func(unstored *bundle) bool { return !unstored.openTime.After(startTime) })
+	}
+	for hasPendingUpload() && ctx.Err() == nil {
+		_ = clock.Sleep(ctx, bundleInterval/4)
+	}
+	return ctx.Err()
 }
 
 // runUploads stores the remaining records after ctx has ended. No request may arrive from then on.

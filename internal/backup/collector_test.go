@@ -44,7 +44,11 @@ func buildRequest(name string, recordCount int) *wire.ForwardRecords {
 
 type failingBucket struct {
 	bucket.Bucket
-	isFailing atomic.Bool
+	isFailing *atomic.Bool
+}
+
+func (b *failingBucket) BindDescriptor(content []byte) bucket.Bucket {
+	return &failingBucket{b.Bucket.BindDescriptor(content), b.isFailing}
 }
 
 func (b *failingBucket) CreateObject(ctx context.Context, key string, content []byte) error {
@@ -57,10 +61,10 @@ func (b *failingBucket) CreateObject(ctx context.Context, key string, content []
 func newTestCollector(t testing.TB) (*collector, *failingBucket) {
 	directory, err := bucket.Open((&url.URL{Scheme: "file", Path: t.TempDir()}).String())
 	require.NoError(t, err)
-	objects := &failingBucket{Bucket: directory}
+	objects := &failingBucket{directory, &atomic.Bool{}}
 	backups, err := archive.OpenForWriting(t.Context(), objects, nil, "cluster", func(context.Context) (*placement.History, error) { return &placement.History{}, nil })
 	require.NoError(t, err)
-	return newCollector(&Copier{Archive: backups}, func(error) {}), objects
+	return newCollector(&Copier{Archive: backups}, func() *placement.History { return &placement.History{} }, func(error) {}), objects
 }
 
 func TestCollectorRefusesForeignAndMalformedRecords(t *testing.T) {
@@ -86,6 +90,9 @@ func TestCollectorRefusesForeignAndMalformedRecords(t *testing.T) {
 		}
 		require.ErrorIs(t, c.addRecords(&tenant, request, time.Now()), wire.StatusInvalid, "case %d", index)
 	}
+	foreign := buildRequest(testName, 1)
+	foreign.Logs[0].TimelineID = 7
+	require.ErrorContains(t, c.addRecords(&tenant, foreign, time.Now()), "not in the history")
 	require.Zero(t, c.recordCount.Load())
 	require.NoError(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()))
 }

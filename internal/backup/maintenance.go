@@ -31,16 +31,22 @@ func RegroupBundles(ctx context.Context, backups *archive.Archive, options archi
 	return backups.Regroup(ctx, options)
 }
 
+// getCutoff returns the start of the retention. It ignores a forward step of the clock since the start of the service, which would expire the backup.
+func (s *Service) getCutoff() time.Time {
+	now := time.Now()
+	return time.UnixMicro(min(now.UnixMicro(), s.startTime.UnixMicro()+now.Sub(s.startTime).Microseconds())).Add(-s.retention)
+}
+
 func (s *Service) regroupBundles(ctx context.Context, writer string, cutoff time.Time) {
 	s.reportFailure(ctx, "regrouping of the log has failed", RegroupBundles(ctx, s.copier.Archive, archive.Regrouping{
-		Writer: writer, Cutoff: cutoff, ExpiryTime: time.Now().Add(-s.retention), AwaitTurn: s.regroupLimiter.Wait, ReportDamage: s.schedule.requirePoints,
+		Writer: writer, Cutoff: cutoff, ExpiryTime: s.getCutoff(), AwaitTurn: s.regroupLimiter.Wait, ReportDamage: s.schedule.requirePoints,
 	}))
 }
 
 func (s *Service) runRegroupings(ctx context.Context) {
 	for startTime := time.Now(); clock.Sleep(ctx, minRoundInterval) == nil; {
 		interval := max(minRegroupInterval, time.Duration(s.databaseCount.Load())*regroupIntervalPerDatabase)
-		if time.Since(startTime) < interval {
+		if time.Since(startTime) < interval || s.schedule.getRoundError() != nil {
 			continue
 		}
 		age := interval + orphanAge
@@ -53,7 +59,11 @@ func (s *Service) runRegroupings(ctx context.Context) {
 
 func (s *Service) runPrunes(ctx context.Context) {
 	for delay := minRoundInterval; clock.Sleep(ctx, delay) == nil; delay = min(max(s.retention/8, minRoundInterval), maxPruneInterval) {
-		cutoff := time.Now().Add(-s.retention)
+		// A service that has refused the cluster or the backup changes nothing.
+		if s.schedule.getRoundError() != nil {
+			continue
+		}
+		cutoff := s.getCutoff()
 		s.regroupBundles(ctx, "", cutoff)
 		MapInParallel(s.schedule.listTargets(), func(pruned target) error {
 			result, err := pruned.series.Prune(ctx, cutoff, s.copier.Prefix)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 // State is the state that has been selected for a database or snapshot.
 type State struct {
 	series archive.Series
-	// Err says why no point could be selected. The other fields are then unset.
+	// Err says why the state cannot be restored. The other fields can then be unset.
 	Err error
 	*archive.State
 	Source, Destination catalog.Reference
@@ -45,15 +46,38 @@ func FindState(ctx context.Context, backups *archive.Archive, source catalog.Ref
 	return state, nil
 }
 
-// PlanWithSnapshots adds the snapshots that a database had at limit, if it is restored under its own name.
+// PlanWithSnapshots adds the snapshots that a database had at limit, or else at its last state, if it is restored under its own name.
 func PlanWithSnapshots(ctx context.Context, backups *archive.Archive, database State, limit *time.Time) (Plan, error) {
-	if database.Destination != database.Source {
+	if database.Destination != database.Source || database.Source.Label != "" {
 		return Plan{database}, nil
 	}
 	all, err := backups.ListSeries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A snapshot counts unless its deletion has been recorded by stateTime.
+	stateTime := limit
+	if !database.DeletionTime.IsZero() {
+		last := *database.State
+		if err := last.FollowDirectories(ctx); err != nil {
+			return nil, err
+		}
+		stateTime, limit = &last.Time, &database.DeletionTime
+	}
+	plan, logs := Plan{database}, database.series.NewLogReader()
 	snapshots := slices.DeleteFunc(all, func(series archive.Series) bool { return !series.IsSnapshotOf(database.series) })
-	states, _ := findExistingStates(ctx, database.series.NewLogReader(), snapshots, limit)
-	return append(Plan{database}, states...), err
+	for _, state := range findStates(ctx, logs, snapshots, limit) {
+		if !state.isDeleted() || stateTime != nil && state.DeletionTime.After(*stateTime) {
+			plan = append(plan, state)
+		}
+	}
+	// The last state of a deleted database can be much older than the retention, which counts from its deletion.
+	if limit != nil && database.DeletionTime.IsZero() {
+		if err := backups.CheckErasures(ctx, true, *limit); err != nil {
+			plan = append(plan, State{Err: err, Source: database.Source})
+		}
+	}
+	return plan, nil
 }
 
 // PlanAll selects every database and snapshot that existed at limit, or at the newest point if limit is nil.
@@ -65,12 +89,27 @@ func PlanAll(ctx context.Context, backups *archive.Archive, limit *time.Time) (p
 	}
 	// In this order, snapshots follow their database.
 	slices.SortFunc(all, func(a, b archive.Series) int { return strings.Compare(a.ID, b.ID) })
-	states, deletedCount := findExistingStates(ctx, backups.NewLogReader(), all, limit)
+	states := findStates(ctx, backups.NewLogReader(), all, limit)
+	if limit != nil {
+		if err := cmp.Or(backups.CheckErasures(ctx, false, *limit), backups.CheckErasures(ctx, true, *limit)); err != nil {
+			return nil, 0, fmt.Errorf("%w; set a later --at, or restore each database by its name", err)
+		}
+	}
+	var database *State
 	for _, state := range states {
-		if last := len(plans) - 1; last >= 0 && state.series.IsSnapshotOf(plans[last][0].series) {
-			plans[last] = append(plans[last], state)
-		} else if state.Source.Label == "" {
+		switch hasDatabase := database != nil && state.series.IsSnapshotOf(database.series); {
+		case state.isDeleted() || hasDatabase && database.isDeleted():
+			deletedCount++
+		case hasDatabase:
+			plans[len(plans)-1] = append(plans[len(plans)-1], state)
+		case state.Source.Label != "":
+			state.Err = errors.New("the backup has no state of its database at that time; restore it with --snapshot and --to")
+			fallthrough
+		default:
 			plans = append(plans, Plan{state})
+		}
+		if !state.series.IsSnapshot() {
+			database = &state
 		}
 	}
 	if len(plans) == 0 {
@@ -79,14 +118,10 @@ func PlanAll(ctx context.Context, backups *archive.Archive, limit *time.Time) (p
 	return plans, deletedCount, nil
 }
 
-// findExistingStates keeps the states whose selection has failed.
-func findExistingStates(ctx context.Context, logs *archive.LogReader, all []archive.Series, limit *time.Time) (states []State, deletedCount int) {
-	for _, state := range MapInParallel(all, func(series archive.Series) State { return findState(ctx, logs, series, limit) }) {
-		if state.Err == nil && !state.DeletionTime.IsZero() {
-			deletedCount++
-		} else if !errors.Is(state.Err, archive.ErrNoPoint) {
-			states = append(states, state)
-		}
-	}
-	return states, deletedCount
+func (s State) isDeleted() bool { return s.Err == nil && !s.DeletionTime.IsZero() }
+
+// findStates omits the series that had no state yet, and keeps those whose selection has failed.
+func findStates(ctx context.Context, logs *archive.LogReader, all []archive.Series, limit *time.Time) []State {
+	states := MapInParallel(all, func(series archive.Series) State { return findState(ctx, logs, series, limit) })
+	return slices.DeleteFunc(states, func(state State) bool { return errors.Is(state.Err, archive.ErrNoPoint) })
 }

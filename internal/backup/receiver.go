@@ -80,6 +80,10 @@ func (s *Service) runReceiver(ctx context.Context) {
 func (s *Service) announceService(ctx context.Context, service wire.BackupService) error {
 	ctx, cancel := context.WithTimeout(ctx, wire.AnnouncementInterval)
 	defer cancel()
+	// Owners would otherwise send their records to a service that refuses them.
+	if err := s.copier.Archive.CheckHistory(s.copier.Catalog.GetHistory()); err != nil {
+		return err
+	}
 	encodedLists, err := s.copier.Catalog.AnnounceBackup(ctx, func(nodeAddress string) (_ wire.BackupService, err error) {
 		service.Address, err = s.receiver.findAddress(ctx, nodeAddress)
 		return service, err

@@ -30,7 +30,7 @@ type Restorer struct {
 	Overwrites bool
 	// SkipsRestored skips a database that already has the state's content.
 	SkipsRestored bool
-	// Report is called concurrently, once for each state. An existing snapshot is always skipped.
+	// Report is called concurrently, once for each state.
 	Report func(state State, isSkipped bool, err error)
 
 	temporarySize  int64
@@ -54,13 +54,13 @@ func (r *Restorer) RestoreAll(ctx context.Context, plans []Plan) error {
 		}
 	}
 	MapInParallel(plans, func(plan Plan) error {
-		isSkipped, databaseErr := r.restoreState(ctx, plan[0])
+		isSkipped, databaseErr := r.restoreState(ctx, plan[0], false)
 		r.Report(plan[0], isSkipped, databaseErr)
 		for _, snapshot := range plan[1:] {
 			if databaseErr != nil {
 				snapshot.Err = errors.New("its database has not been restored")
 			}
-			isSkipped, err := r.restoreState(ctx, snapshot)
+			isSkipped, err := r.restoreState(ctx, snapshot, !r.SkipsRestored)
 			r.Report(snapshot, isSkipped, err)
 		}
 		return databaseErr
@@ -75,19 +75,25 @@ func (s State) countWork() int64 {
 	return s.GetDownloadSize() + catalog.LoadPassCount*int64(s.Position.Size)
 }
 
-func (r *Restorer) restoreState(ctx context.Context, state State) (isSkipped bool, err error) {
+// restoreState fails for a snapshot whose label has other content in the cluster, unless skipsUsedLabel.
+func (r *Restorer) restoreState(ctx context.Context, state State, skipsUsedLabel bool) (isSkipped bool, err error) {
 	if err := errors.Join(state.Err, ctx.Err()); err != nil {
 		return false, err
 	}
-	if isSkipped, err = r.checkDestination(ctx, state); isSkipped || err != nil {
+	if isSkipped, err = r.checkDestination(ctx, state, skipsUsedLabel); isSkipped || err != nil {
 		r.Progress.AddCompleted(state.countWork())
 		return isSkipped, err
 	}
 	size := int64(state.Position.Size)
-	if err := r.temporarySpace.Acquire(ctx, min(size, r.temporarySize)); err != nil {
+	maxSize, err := state.FindMaxSize(ctx)
+	if err != nil {
 		return false, err
 	}
-	defer r.temporarySpace.Release(min(size, r.temporarySize))
+	reservedSize := min(int64(maxSize), r.temporarySize)
+	if err := r.temporarySpace.Acquire(ctx, reservedSize); err != nil {
+		return false, err
+	}
+	defer r.temporarySpace.Release(reservedSize)
 	file, err := createTemporaryFile()
 	if err != nil {
 		return false, err
@@ -103,10 +109,14 @@ func (r *Restorer) restoreState(ctx context.Context, state State) (isSkipped boo
 
 // checkDestination spares a refused or repeated restore its download. It takes no
 // lease, so applications may already use the databases that an interrupted command has restored.
-func (r *Restorer) checkDestination(ctx context.Context, state State) (isSkipped bool, err error) {
+func (r *Restorer) checkDestination(ctx context.Context, state State, skipsUsedLabel bool) (isSkipped bool, err error) {
 	err = r.Catalog.ScanBlocks(ctx, state.Destination, func(current volume.BlockScanner) (err error) {
-		if isSkipped = state.Destination.Label != ""; !isSkipped && r.SkipsRestored {
+		isSnapshot := state.Destination.Label != ""
+		if isSkipped = isSnapshot && skipsUsedLabel; !isSkipped && (isSnapshot || r.SkipsRestored) {
 			isSkipped, err = state.MatchesSource(ctx, current)
+		}
+		if err == nil && !isSkipped && isSnapshot {
+			return errors.New("the cluster has a snapshot with that label and other content; delete it first, or use --to")
 		}
 		if size := current.GetSize(); err == nil && !isSkipped && size > 0 {
 			err = fmt.Errorf("%w: %v has %d bytes", catalog.ErrExists, state.Destination, size)

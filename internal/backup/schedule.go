@@ -2,13 +2,12 @@ package backup
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
-	"github.com/pumice-fleetworks/picket/internal/platform/metrics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -20,6 +19,8 @@ const (
 	maxPassInterval       = 15 * time.Minute
 	// maxBackoffShift gives a failing database a pass every 160 s.
 	maxBackoffShift = 5
+	// responseTimeout is the time after which a round or an upload that has not ended makes the service unhealthy.
+	responseTimeout = 30 * time.Second
 	// idlePassInterval spaces the passes of a database whose log is complete. For an idle one they only check the age of its base.
 	idlePassInterval = 24 * time.Hour
 	// A database also gets a pass when its log exceeds both its own size and minLogSize. That bounds the time of a restore.
@@ -39,6 +40,8 @@ type schedule struct {
 	// listTime is the start of the latest listing that has succeeded.
 	listTime time.Time
 	roundErr error
+	// roundStartTime is that of the listing in progress, or zero.
+	roundStartTime time.Time
 	// logStartTime is the end of the latest damaged bundle, or the Unix epoch.
 	logStartTime time.Time
 
@@ -47,7 +50,7 @@ type schedule struct {
 
 type scheduleEntry struct {
 	target
-	// currentTime is a time up to which the archive has every commit.
+	// currentTime is a time up to which the archive has every commit, or zero if none is known.
 	currentTime time.Time
 	// passTime is the start of the latest pass, and passPosition and passHistory are what the latest successful one has found.
 	passTime     time.Time
@@ -61,6 +64,13 @@ type scheduleEntry struct {
 	hasSucceeded     bool
 	// failureCount is the number of passes since the latest that has succeeded.
 	failureCount int
+	// isWriteFailing says that the latest pass has failed in the bucket, for a reason that is not specific to the database.
+	isWriteFailing bool
+	// auditFailureTime is zero, or when an audit has found that a restore would not reach the claimed state. The next successful pass resets it.
+	auditFailureTime time.Time
+	hasDamagedPoint  bool
+	// contentAuditTime is the start of the latest audit that has read the content.
+	contentAuditTime time.Time
 }
 
 // compareLog advances currentTime. log follows the latest pass, and has had forwardTimeout to get the records of the listing.
@@ -71,7 +81,7 @@ func (e *scheduleEntry) compareLog(log chain) (needsPass bool) {
 	// A log or a pass that is ahead of the listing must also be later. Otherwise the cluster has lost its end.
 	isAhead := e.position.Exists && log.last.LSN > e.position.LSN && (log.lastTime.After(e.listTime) || e.currentTime.After(e.listTime))
 	isComplete := isAhead || log.last == archive.GetMark(e.position)
-	if log.lastTime.After(e.currentTime) {
+	if log.lastTime.After(e.currentTime) && log.lastTime.Before(time.Now()) {
 		e.currentTime = log.lastTime
 	}
 	if isComplete && e.listTime.After(e.currentTime) {
@@ -86,13 +96,13 @@ func (e *scheduleEntry) canStartPass() bool {
 }
 
 func (e *scheduleEntry) getInterval() time.Duration {
-	if e.failureCount > 0 {
+	if e.failureCount > 0 && !e.isWriteFailing {
 		return minRoundInterval<<min(e.failureCount-1, maxBackoffShift) - minRoundInterval
 	}
 	return min(time.Duration(e.position.Size/comparedSizePerSecond)*time.Second, maxPassInterval)
 }
 
-// updateTargets takes the result of a listing, and returns the entries that are due, by the time of their latest pass.
+// updateTargets takes the result of a listing, and returns the entries that are due, in the order of sortByUrgency.
 func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntries []*scheduleEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -102,7 +112,7 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 		listed.logStartTime, isAssigned[listed.name] = s.logStartTime, true
 		entry := s.entries[listed.series.ID]
 		if entry == nil {
-			entry = &scheduleEntry{currentTime: s.listTime}
+			entry = &scheduleEntry{currentTime: listed.absenceTime}
 		}
 		entries[listed.series.ID], entry.target = entry, listed
 		needsPass := entry.compareLog(s.findLog(entry))
@@ -112,7 +122,7 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 	}
 	s.entries, s.listTime = entries, listTime
 	s.chains.deleteChains(listTime.Add(-foreignChainLifetime), isAssigned)
-	return sortByPassTime(dueEntries)
+	return sortByUrgency(dueEntries)
 }
 
 // listEntriesWithGaps returns the entries that are due without a listing, because records have arrived that do not follow their log.
@@ -121,22 +131,41 @@ func (s *schedule) listEntriesWithGaps() (dueEntries []*scheduleEntry) {
 	defer s.mutex.Unlock()
 	startTime := time.Now().Add(-forwardTimeout)
 	for _, entry := range s.entries {
-		if entry.hasSucceeded && entry.failureCount == 0 && s.chains.hasChainBeyond(entry.name, s.findLog(entry).last.LSN, startTime) && entry.canStartPass() {
+		if entry.failureCount == 0 && entry.canStartPass() && s.chains.hasChainBeyond(entry.name, s.findLog(entry).last.LSN, startTime) {
 			// The listed position is outdated, and must not pass for that of the newest point.
 			entry.position.LSN = 0
 			dueEntries = append(dueEntries, entry)
 		}
 	}
-	return sortByPassTime(dueEntries)
+	return sortByUrgency(dueEntries)
 }
 
-func sortByPassTime(entries []*scheduleEntry) []*scheduleEntry {
-	slices.SortStableFunc(entries, func(a, b *scheduleEntry) int { return a.passTime.Compare(b.passTime) })
+// getUrgency returns a lower class for an entry that is known to lack commits than for one that only awaits a comparison, and a time that orders each class.
+func (e *scheduleEntry) getUrgency() (class int, since time.Time) {
+	switch {
+	case e.failureCount > 0:
+		return 0, e.passTime // Its gap is the oldest, but must not starve the others.
+	case !e.currentTime.IsZero() && e.currentTime.Before(e.listTime), e.position.LSN == 0 && e.name != "", !e.auditFailureTime.IsZero():
+		return 0, e.currentTime
+	}
+	return 1, e.passTime
+}
+
+// sortByUrgency puts gaps first, by their age.
+func sortByUrgency(entries []*scheduleEntry) []*scheduleEntry {
+	slices.SortStableFunc(entries, func(a, b *scheduleEntry) int {
+		classA, sinceA := a.getUrgency()
+		classB, sinceB := b.getUrgency()
+		return cmp.Or(cmp.Compare(classA, classB), sinceA.Compare(sinceB))
+	})
 	return entries
 }
 
-// findLog returns the chain that follows the latest successful pass.
+// findLog returns the chain that follows the point of the latest successful pass. It is zero without such a point.
 func (s *schedule) findLog(entry *scheduleEntry) chain {
+	if !entry.hasSucceeded || !entry.passPosition.Exists {
+		return chain{}
+	}
 	return s.chains.findChain(entry.name, archive.GetMark(entry.passPosition), entry.positionTime.Add(forwardTimeout))
 }
 
@@ -149,27 +178,38 @@ func (s *schedule) listTargets() (targets []target) {
 	return targets
 }
 
+// canStartPass reports whether an entry that has been due still is.
+func (s *schedule) canStartPass(entry *scheduleEntry, dueTime time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !entry.passTime.After(dueTime)
+}
+
 func (s *schedule) startPass(entry *scheduleEntry) target {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry.isRunning, entry.passTime, entry.passLogStartTime = true, time.Now(), entry.logStartTime
-	return entry.target
+	copied := entry.target
+	if copied.needsBase = entry.hasDamagedPoint; entry.auditFailureTime.After(copied.logStartTime) {
+		copied.logStartTime = entry.auditFailureTime
+	}
+	return copied
 }
 
 func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry.isRunning = false
+	entry.isRunning, entry.isWriteFailing = false, errors.Is(result.Err, archive.ErrWriteFailed)
 	if result.Err == nil {
 		entry.hasSucceeded, entry.failureCount, entry.currentTime, entry.passPosition = true, 0, result.stateTime, result.position
 		entry.passHistory, entry.positionTime = result.history, result.positionTime
+		entry.auditFailureTime, entry.hasDamagedPoint = time.Time{}, false
 		s.chains.trimChains(result.Name, result.stateTime)
 		s.passCount++
 		s.copiedSize += result.Size
 		return
 	}
-	// A restart of the service must not reset the lag of a database whose passes fail.
-	if !entry.hasSucceeded && !result.previousTime.IsZero() {
+	if entry.currentTime.IsZero() && entry.auditFailureTime.IsZero() {
 		entry.currentTime = result.previousTime
 	}
 	entry.failureCount++
@@ -191,34 +231,22 @@ func (s *schedule) countFailure() {
 	s.failureCount++
 }
 
+func (s *schedule) startRound() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.roundStartTime = time.Now()
+}
+
+func (s *schedule) getRoundError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.roundErr
+}
+
 func (s *schedule) setRoundError(err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.roundErr = err; err != nil {
+	if s.roundErr, s.roundStartTime = err, (time.Time{}); err != nil {
 		s.failureCount++
 	}
-}
-
-// ListSamples is a metrics.Source.
-func (s *Service) ListSamples(context.Context) ([]metrics.Sample, error) {
-	state := &s.schedule
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	lag := max(time.Since(state.listTime), time.Since(s.collector.getStoredTime()))
-	databaseCount := 0
-	for _, entry := range state.entries {
-		if lag = max(lag, time.Since(entry.currentTime)); entry.name != "" {
-			databaseCount++
-		}
-	}
-	return []metrics.Sample{
-		{Name: "lag_seconds", Value: lag.Seconds()},
-		{Name: "assigned_databases", Value: float64(databaseCount)},
-		{Name: "passes", Value: float64(state.passCount)},
-		{Name: "failures", Value: float64(state.failureCount)},
-		{Name: "copied_bytes", Value: float64(state.copiedSize)},
-		{Name: "log_records", Value: float64(s.collector.recordCount.Load())},
-		{Name: "log_bundles", Value: float64(s.collector.bundleCount.Load())},
-		{Name: "log_refusals", Value: float64(s.collector.refusalCount.Load())},
-	}, cmp.Or(state.roundErr, s.collector.getUploadError())
 }

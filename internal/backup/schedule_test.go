@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -60,4 +61,67 @@ func TestOnlyAnIncompleteLogNeedsAPass(t *testing.T) {
 			require.Equal(t, c.needsPass, entry.currentTime.Before(listTime), name)
 		})
 	}
+}
+
+func updateOneTarget(s *schedule, position wire.Position) []*scheduleEntry {
+	return s.updateTargets([]target{{name: testName, position: position, listTime: time.Now(), history: &placement.History{}}}, time.Now())
+}
+
+func TestLogWithoutAPointNeedsAPass(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := &schedule{chains: &chainTable{}}
+		entry := updateOneTarget(s, wire.Position{})[0]
+		s.startPass(entry)
+		s.finishPass(entry, PassResult{stateTime: time.Now(), positionTime: time.Now()})
+		time.Sleep(time.Second)
+		log := buildRecords(wire.Position{}, 1, 2)
+		s.chains.addRecords(testName, log)
+		time.Sleep(time.Second)
+		require.Len(t, updateOneTarget(s, log[1].Position), 1)
+	})
+}
+
+func TestOutageOfWritesCausesNoBackoff(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, position := &schedule{chains: &chainTable{}}, buildRecords(wire.Position{}, 1, 1)[0].Position
+		for range 2 * maxBackoffShift {
+			dueEntries := updateOneTarget(s, position)
+			require.Len(t, dueEntries, 1)
+			s.startPass(dueEntries[0])
+			s.finishPass(dueEntries[0], PassResult{Err: archive.ErrWriteFailed})
+			time.Sleep(minRoundInterval)
+		}
+	})
+}
+
+func TestGapsPrecedeComparisonsAfterAStart(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, log := &schedule{chains: &chainTable{}}, buildRecords(wire.Position{}, 1, 3)
+		var targets []target
+		for index, name := range []string{"idle", "new", "older", testName} {
+			targets = append(targets, target{series: archive.Series{ID: name}, name: name, position: log[1].Position, listTime: time.Now(), history: &placement.History{}})
+			if index == 1 || index == 2 {
+				targets[index].absenceTime = time.Now().Add(-time.Duration(index) * time.Second)
+			}
+		}
+		dueEntries := s.updateTargets(targets, time.Now())
+		require.Equal(t, []string{"older", "new"}, []string{dueEntries[0].name, dueEntries[1].name})
+		s.chains.addRecords(testName, log[2:])
+		time.Sleep(time.Second)
+		require.Equal(t, []*scheduleEntry{s.entries[testName]}, s.listEntriesWithGaps())
+	})
+}
+
+func TestServiceIsUnhealthyWhileAListingHangs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		service := &Service{collector: &collector{}}
+		service.schedule.startRound()
+		time.Sleep(responseTimeout + time.Second)
+		_, err := service.ListSamples(t.Context())
+		require.ErrorContains(t, err, "has not answered")
+	})
 }

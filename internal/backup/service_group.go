@@ -21,8 +21,9 @@ type serviceGroup struct {
 	namePrefix string
 }
 
-func newServiceGroup(copier *Copier) serviceGroup {
-	return serviceGroup{copier.Catalog, copier.Prefix + ".picket-backup/" + copier.Archive.GetID() + "/"}
+func newServiceGroup(copier *Copier) (serviceGroup, error) {
+	id, err := copier.Archive.ComputeID()
+	return serviceGroup{copier.Catalog, copier.Prefix + ".picket-backup/" + id + "/"}, err
 }
 
 // runAsMember holds the first free name for the duration of action.

@@ -21,9 +21,10 @@ func TestIncrementReadsAndUploadsOnlyChangedBlocks(t *testing.T) {
 	s.executeAndClose("orders", createTable, insertRows(18_000))
 	s.expectStatuses(s.runBackup("create"), "orders base")
 	objects := s.listObjects()
-	s.executeAndClose("orders", "SELECT count(*) FROM sqlite_schema")
 	s.expectStatuses(s.runBackup("create"), "orders unchanged")
 	require.Equal(t, objects, s.listObjects())
+	s.executeAndClose("orders", "SELECT count(*) FROM sqlite_schema")
+	require.Equal(t, []result{{Name: "orders", Status: "increment"}}, s.runBackup("create"))
 
 	// The shards have the first change, and only the commit log has the second.
 	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id % 1000 = 0")
@@ -141,11 +142,17 @@ func TestBackupFollowsARestoreOfAllDisks(t *testing.T) {
 	copyDisks("", ".saved")
 	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id = 100")
 	s.runBackup("create")
+	lostHash, lostFlag := s.hashDatabase("orders"), formatTimeFlag(time.Now())
 	copyDisks(".saved", "")
 	// The LSN passes that of the restore point, and no commit changes the block of the lost one.
 	s.executeAndClose("orders", slices.Repeat([]string{"UPDATE item SET value = randomblob(1000) WHERE id = 300"}, 5)...)
 	s.runBackup("create")
 	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
+
+	s.expectError("may have lost commits", "prune", "--retain", "0s")
+	require.Equal(t, lostHash, hashFile(t, s.restoreFile(lostFlag)))
+	s.runBackup("prune", "--retain", "0s", "--discard-lost")
+	require.Len(t, s.runBackup("list", "orders"), 1)
 }
 
 func TestDamageFailsARestoreWithoutEffect(t *testing.T) {
@@ -210,4 +217,60 @@ func TestReusedNameKeepsNoObjectOfTheDeletedDatabase(t *testing.T) {
 	}
 	s.executeAndClose("orders", insertRows(1))
 	s.expectStatuses(s.runBackup("create", "--prefix", "orders"), "orders increment")
+}
+
+func TestRestoreOmitsNoSnapshotSilently(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	s.runBackup("create")
+	// The database's point precedes that of this snapshot, and follows its creation.
+	s.MustRunPicket("snapshot", "create", "orders", "late")
+	creationFlag := formatTimeFlag(time.Now())
+	s.runBackup("create")
+	all := []string{"orders restored", "orders@late restored", "orders@nightly restored"}
+	for _, flags := range [][]string{nil, {creationFlag}} {
+		s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
+		s.runBackup("create")
+		s.expectStatuses(s.runBackup("restore", append(flags, "orders")...), all...)
+	}
+
+	s.MustRunPicket("snapshot", "delete", "orders", "nightly")
+	s.executeAndClose("orders", insertRows(1))
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	s.expectError("other content", "restore", "orders", "--snapshot", "nightly", creationFlag, "--overwrite")
+	s.expectError("other content", "restore", "--all", creationFlag, "--overwrite")
+}
+
+func TestRestoreToATimeOfErasedDatabasesFails(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	s.MustRunPicket("snapshot", "create", "orders", "erased")
+	s.executeAndClose("erased", createTable)
+	s.runBackup("create")
+	flag := formatTimeFlag(time.Now())
+	s.MustRunPicket("db", "delete", "erased")
+	s.MustRunPicket("snapshot", "delete", "orders", "erased")
+	s.runBackup("create")
+	s.runBackup("prune", "--retain", "0s")
+	s.expectError("has erased databases", "restore", "--all", flag)
+	s.expectError("has erased snapshots", "restore", "orders", "--overwrite", flag)
+	s.runBackup("restore", "--all", formatTimeFlag(time.Now()))
+}
+
+func TestDamagedManifestDoesNotPreventAnErasure(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	for _, statement := range []string{createTable, insertRows(1)} {
+		s.executeAndClose("orders", statement)
+		s.runBackup("create")
+	}
+	objects := s.listObjects()
+	require.NoError(t, os.Truncate(objects[slices.IndexFunc(objects, func(path string) bool { return strings.Contains(path, "/points/") })], 10))
+	s.MustRunPicket("db", "delete", "orders")
+	s.expectStatuses(s.runBackup("create"), "orders deleted")
+	s.runBackup("prune", "--retain", "0s")
+	require.NoDirExists(t, filepath.Join(s.directory, "series"))
 }

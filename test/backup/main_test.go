@@ -45,6 +45,8 @@ type site struct {
 	directory, url string
 	// flags are passed to every backup command.
 	flags []string
+	// variables are added to the environment of each service.
+	variables []string
 }
 
 func startSite(t *testing.T, clusterFlags ...string) *site {

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -78,6 +79,9 @@ func checkBucketContract(t *testing.T, url string) {
 	ctx := t.Context()
 	objects, err := bucket.Open(url)
 	require.NoError(t, err)
+	require.NoError(t, errors.Join(objects.CreateObject(ctx, bucket.DescriptorKey, []byte("own")), objects.CheckSupport(ctx)))
+	require.ErrorIs(t, objects.BindDescriptor([]byte("other")).CreateObject(ctx, "a/1", nil), bucket.ErrReplaced)
+	objects = objects.BindDescriptor([]byte("own"))
 	listNames := func(directory string) (names []string) {
 		for name, err := range objects.ListDirectory(ctx, directory, 2) {
 			require.NoError(t, err)
@@ -91,6 +95,7 @@ func checkBucketContract(t *testing.T, url string) {
 	}
 	require.Equal(t, []string{"1", "1.x", "2"}, listNames("a/b"))
 	require.ElementsMatch(t, []string{"b", "b-c", "c", "d"}, listNames("a"))
+	require.Empty(t, listNames("series/last"))
 	require.ErrorIs(t, objects.CreateObject(ctx, "a/b/1", nil), bucket.ErrExists)
 	content, err := objects.ReadObject(ctx, "a/b/1")
 	require.NoError(t, err)

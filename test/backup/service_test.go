@@ -38,7 +38,7 @@ func (s *site) startService(flags ...string) service {
 	address := listener.Addr().String()
 	command := s.NewCommand(harness.BuildPicket(s.t), s.listArguments("run", append(flags, "--metrics-address", address, "--listen-address", host+":0")...)...)
 	var output bytes.Buffer
-	command.Stderr = &output
+	command.Env, command.Stderr = append(command.Env, s.variables...), &output
 	require.NoError(s.t, command.Start())
 	s.t.Cleanup(func() {
 		if _ = command.Wait(); s.t.Failed() {

@@ -35,6 +35,9 @@ func (c *Catalog) FetchHistory(ctx context.Context) (*placement.History, error) 
 	return c.client.GetHistory(), nil
 }
 
+// GetHistory returns the latest history that a server has announced.
+func (c *Catalog) GetHistory() *placement.History { return c.client.GetHistory() }
+
 // FetchLockState is quorum.Client.DescribeDatabase.
 func (c *Catalog) FetchLockState(ctx context.Context, lockName string) (wire.LockState, error) {
 	return c.client.DescribeDatabase(ctx, lockName)

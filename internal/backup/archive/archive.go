@@ -6,7 +6,10 @@
 //	series/ID/layers/LAYER.N.part           blocks
 //	series/ID/layers/LAYER.N.index          their checksums
 //	series/ID/log/SEGMENT                   records of that series
+//	series/ID/points/first                  the number of the first point, until that exists
 //	log/BUNDLE                              recent records of many series
+//	moved/RECEIPT                           the bundles that a regrouping has replaced with segments
+//	erased/KIND/TIME                        the latest deletion whose database or snapshot a prune has erased
 //
 // These invariants let any number of writers and pruners work without a lock:
 //
@@ -24,6 +27,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -37,7 +41,7 @@ import (
 )
 
 const (
-	descriptorKey = "picket-backup"
+	descriptorKey = bucket.DescriptorKey
 	// openTimeout gives a quick error for an endpoint that does not answer.
 	openTimeout = 20 * time.Second
 	// maxPartSlotCount bounds the parts that a process has in memory.
@@ -78,11 +82,11 @@ func (d *descriptor) CodeFields(c *codec.Codec) {
 
 // Open returns the existing archive in objects. secret is nil for one that is not encrypted.
 func Open(ctx context.Context, objects bucket.Bucket, secret []byte) (*Archive, error) {
-	stored, err := readDescriptor(ctx, objects)
+	stored, object, err := readDescriptor(ctx, objects)
 	if err != nil {
 		return nil, err
 	}
-	store := objectStore{objects, secret, stored.salt}
+	store := objectStore{objects.BindDescriptor(object), secret, stored.salt}
 	switch {
 	case bytes.Equal(stored.keyCheck, store.getKeyCheck()):
 		return &Archive{store, stored, semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), maxPartSlotCount)))}, nil
@@ -94,23 +98,27 @@ func Open(ctx context.Context, objects bucket.Bucket, secret []byte) (*Archive, 
 	return nil, errors.New("wrong key: the backup is encrypted with another one than that of --key-file")
 }
 
-func readDescriptor(ctx context.Context, objects bucket.Bucket) (stored descriptor, err error) {
+func readDescriptor(ctx context.Context, objects bucket.Bucket) (stored descriptor, object []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	// A concurrent creator writes the descriptor before any series, so they are read in the opposite order.
 	hasSeries := false
 	for _, err := range objects.ListDirectory(ctx, seriesDirectory, 1) {
 		if err != nil {
-			return stored, fmt.Errorf("list the bucket: %w", err)
+			return stored, nil, fmt.Errorf("list the bucket: %w", err)
 		}
 		hasSeries = true
 		break
 	}
-	err = objectStore{objects: objects}.readValue(ctx, descriptorKey, &stored)
-	if errors.Is(err, bucket.ErrNotFound) && !hasSeries {
-		err = errNoBackup
+	if object, err = objects.ReadObject(ctx, descriptorKey); errors.Is(err, bucket.ErrNotFound) && !hasSeries {
+		return stored, nil, errNoBackup
+	} else if err != nil {
+		return stored, nil, describeReadError(descriptorKey, err)
 	}
-	return stored, err
+	if err := (objectStore{}).decodeObject(descriptorKey, bytes.Clone(object), &stored); err != nil {
+		return stored, nil, describeDamage(descriptorKey, err)
+	}
+	return stored, object, nil
 }
 
 // OpenForWriting is Open that creates a missing archive, and refuses that of another cluster ID. It calls fetchHistory only to create one.
@@ -120,6 +128,8 @@ func OpenForWriting(ctx context.Context, objects bucket.Bucket, secret []byte, c
 		var history *placement.History
 		if history, err = fetchHistory(ctx); err != nil {
 			return nil, err
+		} else if err := objects.CheckSupport(ctx); err != nil {
+			return nil, err
 		}
 		salt := rand.Text()
 		created := &descriptor{clusterID, salt, objectStore{secret: secret, salt: salt}.getKeyCheck(), getRootTimelineID(history)}
@@ -128,20 +138,22 @@ func OpenForWriting(ctx context.Context, objects bucket.Bucket, secret []byte, c
 		}
 		opened, err = Open(ctx, objects, secret)
 	}
-	if err == nil && opened.descriptor.clusterID != clusterID {
+	if err != nil {
+		return nil, err
+	} else if opened.descriptor.clusterID != clusterID {
 		return nil, fmt.Errorf("the URL has the backup of another cluster, %s, expected %s; give each cluster its own path", opened.descriptor.clusterID, clusterID)
 	}
-	return opened, err
+	return opened, opened.CheckSupport(ctx)
 }
 
-// GetID returns a random identifier of the archive.
-func (a *Archive) GetID() string { return fmt.Sprintf("%.12s", a.descriptor.salt) }
+// CheckSupport precedes all writes and deletions. It fails for a bucket on which they would be unsafe.
+func (a *Archive) CheckSupport(ctx context.Context) error { return a.objects.CheckSupport(ctx) }
+
+// ComputeID returns an identifier of the archive, which no copy of it shares.
+func (a *Archive) ComputeID() (string, error) {
+	location, err := a.objects.IdentifyLocation()
+	return fmt.Sprintf("%.6x", sha256.Sum256([]byte(a.descriptor.salt+location))), err
+}
 
 // CheckDescriptor fails if the archive has been removed or replaced since it was opened.
-func (a *Archive) CheckDescriptor(ctx context.Context) error {
-	stored, err := readDescriptor(ctx, a.objects)
-	if err == nil && stored.salt != a.descriptor.salt {
-		return errors.New("another backup has replaced the one at the URL")
-	}
-	return err
-}
+func (a *Archive) CheckDescriptor(ctx context.Context) error { return a.objects.CheckDescriptor(ctx) }

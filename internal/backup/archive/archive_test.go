@@ -111,13 +111,17 @@ type fixture struct {
 
 func newFixture(t *testing.T, secret []byte) *fixture {
 	f := &fixture{T: t, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2)), contents: map[wire.Position][]byte{}}
-	objects, err := bucket.Open("file://" + f.directory)
-	require.NoError(t, err)
-	created, err := OpenForWriting(t.Context(), objects, secret, "cluster", fetchEmptyHistory)
+	created, err := OpenForWriting(t.Context(), f.openBucket(), secret, "cluster", fetchEmptyHistory)
 	require.NoError(t, err)
 	f.series = created.GetSeries(testName)
 	f.resizeDatabase(8 * blockSize)
 	return f
+}
+
+func (f *fixture) openBucket() bucket.Bucket {
+	objects, err := bucket.Open("file://" + f.directory)
+	require.NoError(f, err)
+	return objects
 }
 
 func (f *fixture) hookSeries(beforeOperation func(operation, key string) error) Series {
@@ -268,9 +272,9 @@ func TestUploadsFollowTheChangesAndChainsAreBounded(t *testing.T) {
 
 	keys := f.listKeys()
 	require.Equal(t, Unchanged, f.runPass(false))
-	f.resizeDatabase(len(f.database.content)) // An open adds such a record.
-	require.Equal(t, Unchanged, f.runPass(false))
 	require.Equal(t, keys, f.listKeys())
+	f.resizeDatabase(len(f.database.content)) // An open adds such a record.
+	require.Equal(t, Upload{Kind: "increment"}, f.runPass(false))
 
 	f.database.position.LSN = 1
 	f.changeByte()
@@ -335,7 +339,7 @@ func TestEveryDamagedObjectIsReported(t *testing.T) {
 				if require.NoError(t, os.RemoveAll(path)); damaged != nil {
 					require.NoError(t, os.WriteFile(path, damaged, 0o600))
 				}
-				_, verifyErr := OpenForWriting(t.Context(), f.series.archive.objects, secret, "cluster", fetchEmptyHistory)
+				_, verifyErr := OpenForWriting(t.Context(), f.openBucket(), secret, "cluster", fetchEmptyHistory)
 				restoreErr := verifyErr
 				if key != descriptorKey {
 					verified, err := f.series.Verify(t.Context())

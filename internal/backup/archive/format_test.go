@@ -45,7 +45,7 @@ func TestFormatVersion1IsRestored(t *testing.T) {
 // FuzzDecodeObject takes its input as an object, as a frame with a valid checksum, and as the payload of a valid object.
 func FuzzDecodeObject(f *testing.F) {
 	for _, value := range []codec.Value{
-		&descriptor{"cluster", "salt", []byte{1}, 2}, &index{[]uint64{1, 5}, []uint64{7, 8}}, &part{[]uint64{3}, make([]byte, blockSize)},
+		&descriptor{"cluster", "salt", []byte{1}, 2}, &index{[]uint64{1, 5}, []uint64{7, 8}}, &part{[]uint64{3}, make([]byte, blockSize)}, &receipt{[]string{"log/1"}}, &reservation{5},
 		&Manifest{Name: testName, Position: wire.Position{Size: 1, Exists: true}, layers: []layer{{blockCount: 1, storedBlockCount: 1}}},
 	} {
 		payload := codec.AppendValue(nil, value)
@@ -55,7 +55,7 @@ func FuzzDecodeObject(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, store := range []objectStore{{}, {secret: testSecret}} {
 			for _, object := range [][]byte{data, slices.Concat([]byte{formatVersion}, data, hashObject("key", data)), store.encodeObject("key", data)} {
-				for _, values := range [][2]codec.Value{{&descriptor{}, &descriptor{}}, {&index{}, &index{}}, {&part{}, &part{}}, {&Manifest{}, &Manifest{}}} {
+				for _, values := range [][2]codec.Value{{&descriptor{}, &descriptor{}}, {&index{}, &index{}}, {&part{}, &part{}}, {&Manifest{}, &Manifest{}}, {&receipt{}, &receipt{}}, {&reservation{}, &reservation{}}} {
 					if store.decodeObject("key", slices.Clone(object), values[0]) == nil {
 						encoded := codec.AppendValue(nil, values[0])
 						require.NoError(t, codec.DecodeValue(encoded, values[1]))

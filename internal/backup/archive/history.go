@@ -34,6 +34,18 @@ func (a *Archive) CheckHistory(history *placement.History) error {
 	return nil
 }
 
+// CheckTimeline fails unless a record of that timeline belongs in the archive. history is that of the writer's cluster.
+// Timeline 0 names no cluster: it is that of the records from before the upgrade from 0.2.1.
+func (a *Archive) CheckTimeline(history *placement.History, timelineID uint64) error {
+	if err := a.CheckHistory(history); err != nil {
+		return err
+	}
+	if timelineID != 0 && !slices.ContainsFunc(history.Timelines, func(timeline placement.Timeline) bool { return timeline.ID == timelineID }) {
+		return fmt.Errorf("the timeline %016x is not in the history of the service's cluster", timelineID)
+	}
+	return nil
+}
+
 // IsLosslessSince reports whether history descends from position without an accepted loss.
 func IsLosslessSince(history *placement.History, position placement.HistoryPosition) bool {
 	return history.CoversPosition(position) && !history.HasRecoverySince(position)

@@ -58,9 +58,20 @@ type intervalFinder struct {
 	archive   *Archive
 	entries   []runEntry
 	intervals []Interval
+	// mark is the end of the last run that followRuns has passed, or else its start.
+	mark Mark
 	// err is the first failure of hasMark.
 	err error
 }
+
+// followToEnd follows entries from the point start to the first gap.
+func (s Series) followToEnd(ctx context.Context, start *Manifest, entries []runEntry) *intervalFinder {
+	finder := &intervalFinder{archive: s.archive, entries: entries, intervals: []Interval{{EndTime: start.Time}}}
+	finder.followRuns(ctx, start, &Manifest{Time: time.UnixMicro(math.MaxInt64)})
+	return finder
+}
+
+func (f *intervalFinder) getEndTime() time.Time { return f.intervals[len(f.intervals)-1].EndTime }
 
 func (f *intervalFinder) extendInterval(endTime time.Time, size uint64) {
 	if last := &f.intervals[len(f.intervals)-1]; !endTime.Before(last.EndTime) {
@@ -71,7 +82,7 @@ func (f *intervalFinder) extendInterval(endTime time.Time, size uint64) {
 // followRuns extends the intervals from the point start, and reports whether the log leads to the point next.
 func (f *intervalFinder) followRuns(ctx context.Context, start, next *Manifest) bool {
 	entries, mark, nextMark := f.entries, GetMark(start.Position), GetMark(next.Position)
-	for mark != nextMark {
+	for f.mark = mark; mark != nextMark; f.mark = mark {
 		for len(entries) > 0 && entries[0].last.LSN <= mark.LSN {
 			entries = entries[1:]
 		}
@@ -85,7 +96,7 @@ func (f *intervalFinder) followRuns(ctx context.Context, start, next *Manifest) 
 			return false
 		}
 		lastTime := time.UnixMicro(min(run.lastTime, next.Time.UnixMicro())).UTC()
-		if run.isLate && lastTime.After(f.intervals[len(f.intervals)-1].EndTime) {
+		if run.isLate && lastTime.After(f.getEndTime()) {
 			f.intervals = append(f.intervals, Interval{Summary: Summary{Time: lastTime}})
 		}
 		if f.extendInterval(lastTime, run.databaseSize); next.Position.Exists && f.hasMark(ctx, run, nextMark) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -39,13 +40,16 @@ type logIndex struct {
 	// entries is indexed by the ID of the series.
 	entries map[string][]runEntry
 	damaged []damagedObject
+	// isRemoved is indexed by the key of a log object.
+	isRemoved map[string]bool
 }
 
-// readLogIndex keeps the entries whose series ID starts with idPrefix. It omits the objects that have been removed since their listing.
-func (a *Archive) readLogIndex(ctx context.Context, objects []*logObject, idPrefix string) (*logIndex, error) {
-	index := &logIndex{entries: map[string][]runEntry{}}
+// readLogIndex takes objects that a listing of parent has shown, and keeps the entries whose series ID starts with idPrefix.
+// It omits an object only if a second listing confirms its removal.
+func (a *Archive) readLogIndex(ctx context.Context, parent string, objects []*logObject, idPrefix string) (*logIndex, error) {
+	index := &logIndex{entries: map[string][]runEntry{}, isRemoved: map[string]bool{}}
 	var mutex sync.Mutex
-	return index, runInParallel(ctx, requestConcurrency, len(objects), func(ctx context.Context, objectIndex int) error {
+	err := runInParallel(ctx, requestConcurrency, len(objects), func(ctx context.Context, objectIndex int) error {
 		directory, err := a.readDirectory(ctx, objects[objectIndex])
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -54,13 +58,26 @@ func (a *Archive) readLogIndex(ctx context.Context, objects []*logObject, idPref
 				index.entries[entry.seriesID] = append(index.entries[entry.seriesID], entry)
 			}
 		}
-		if errors.Is(err, ErrDamaged) {
+		switch {
+		case errors.Is(err, ErrDamaged):
 			index.damaged = append(index.damaged, damagedObject{objects[objectIndex], err})
-		} else if !errors.Is(err, errRemoved) {
+		case errors.Is(err, errRemoved):
+			index.isRemoved[objects[objectIndex].key] = true
+		default:
 			return err
 		}
 		return nil
 	})
+	if err != nil || len(index.isRemoved) == 0 {
+		return index, err
+	}
+	remaining, err := a.listLogObjects(ctx, parent)
+	for _, object := range remaining {
+		if object.hasContent && index.isRemoved[object.key] {
+			return index, fmt.Errorf("the bucket lists the object %s, but answers a read of it with \"not found\"", object.key)
+		}
+	}
+	return index, err
 }
 
 // LogReader finds the records of series, and reads the directories of the bundles only once for all of them.
@@ -90,7 +107,7 @@ func (r *LogReader) getBundles(ctx context.Context, outdated *logIndex) (*logInd
 	if err != nil {
 		return nil, err
 	}
-	bundles, err := r.archive.readLogIndex(ctx, objects, r.idPrefix)
+	bundles, err := r.archive.readLogIndex(ctx, logDirectory, objects, r.idPrefix)
 	if err == nil {
 		r.bundles = bundles
 	}
@@ -129,7 +146,10 @@ func (r *LogReader) readLog(ctx context.Context, s Series, afterLSN uint64, maxT
 		return log, err
 	}
 	objects = slices.DeleteFunc(objects, func(object *logObject) bool { return object.tag <= afterLSN || object.firstTime > maxTime })
-	segments, err := s.archive.readLogIndex(ctx, objects, s.ID)
+	segments, err := s.archive.readLogIndex(ctx, s.getKey(logDirectory, ""), objects, s.ID)
+	if err == nil && len(segments.isRemoved) > 0 {
+		err = errRemoved // A prune may have replaced it with a shorter one.
+	}
 	log.damaged = slices.Concat(segments.damaged, log.bundles.damaged)
 	log.entries = slices.DeleteFunc(slices.Concat(segments.entries[s.ID], log.bundles.entries[s.ID]), func(entry runEntry) bool {
 		return entry.last.LSN <= afterLSN || entry.firstTime > maxTime

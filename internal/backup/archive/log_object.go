@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,6 +183,8 @@ func (a *Archive) explainReadError(ctx context.Context, object *logObject, err e
 			return errRemoved
 		} else if markerErr != nil {
 			err = markerErr
+		} else if isMoved, receiptErr := a.hasReceipt(ctx, object); isMoved || receiptErr != nil {
+			return cmp.Or(receiptErr, errRemoved)
 		}
 	}
 	return describeReadError(object.key, err)

@@ -40,15 +40,23 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 	if err != nil {
 		return err
 	}
+	if err := s.checkDamagedObjects(damagedObjects); err != nil {
+		return err
+	}
+	// A prune deletes a point before the log that follows it.
+	if _, err := s.series.ReadManifest(ctx, Point{sequence: s.manifest.sequence}); err != nil {
+		return fmt.Errorf("the restore point may have expired meanwhile: %w", err)
+	}
+	return nil
+}
+
+// checkDamagedObjects fails if one of them may have the record after s.Position.
+func (s *State) checkDamagedObjects(damagedObjects []damagedObject) error {
 	for _, damaged := range damagedObjects {
 		isAfterDeletion := !s.DeletionTime.IsZero() && damaged.firstTime > s.DeletionTime.UnixMicro()
 		if !isAfterDeletion && damaged.firstTime <= s.maxTime && damaged.lastTime >= s.getMinNextTime() {
 			return fmt.Errorf("%w; it may have commits from %s on, so set --at to an earlier time", damaged.err, FormatTime(time.UnixMicro(damaged.firstTime)))
 		}
-	}
-	// A prune deletes a point before the log that follows it.
-	if _, err := s.series.ReadManifest(ctx, Point{sequence: s.manifest.sequence}); err != nil {
-		return fmt.Errorf("the restore point may have expired meanwhile: %w", err)
 	}
 	return nil
 }

@@ -23,7 +23,7 @@ type Manifest struct {
 	Position wire.Position
 	// history is that of the cluster when the pass began. An LSN identifies a record only within one history.
 	history placement.HistoryPosition
-	// hasPredecessor is false for the first point of a series, of which concurrent writers can each add one.
+	// hasPredecessor is false for the first point of a series, of which concurrent writers of release 0.3.0 could each add one.
 	hasPredecessor bool
 	// digest is the SHA-256 of the checksums of all blocks.
 	digest []byte
@@ -35,6 +35,10 @@ type Manifest struct {
 	scanTime int64
 	// checksumSeed is that of the blocks in the records that follow Position.
 	checksumSeed uint64
+	// creationTime is that of a snapshot, in microseconds since the Unix epoch, or 0.
+	creationTime int64
+	// lossTime is Writer.LossTime, likewise.
+	lossTime int64
 
 	// sequence is that of the point. Only the key stores it.
 	sequence uint64
@@ -54,6 +58,8 @@ func (m *Manifest) CodeFields(c *codec.Codec) {
 		codec.CodeFixed64(c, &m.predecessorID)
 		codec.CodeInteger(c, &m.scanTime)
 		codec.CodeFixed64(c, &m.checksumSeed)
+		codec.CodeInteger(c, &m.creationTime)
+		codec.CodeInteger(c, &m.lossTime)
 	})
 	if m.Position.Size > placement.MaxDatabaseSize || len(m.layers) > maxLayerCount || countBlocks(m.layers) != placement.CountBlocks(m.Position.Size) {
 		c.Reject("manifest of %d bytes has %d layers with %d blocks", m.Position.Size, len(m.layers), countBlocks(m.layers))
@@ -72,6 +78,14 @@ func (m *Manifest) GetDownloadSize() int64 { return int64(countStoredBlocks(m.la
 
 // StartsLog reports whether records can be replayed on the state of m.
 func (m *Manifest) StartsLog() bool { return m.scanTime != 0 }
+
+// GetScanTime returns a time before which the state of m has every commit.
+func (m *Manifest) GetScanTime() time.Time {
+	if !m.StartsLog() {
+		return m.Time
+	}
+	return time.UnixMicro(m.scanTime)
+}
 
 // hasLostRecord reports whether a record above m.Position belongs to a history that the cluster had lost by the time of m. The state
 // would otherwise have it. The times alone do not decide, because they can be from the clocks of two machines.

@@ -33,6 +33,9 @@ const (
 	maxSecretSize = 4096
 )
 
+// ErrWriteFailed starts the error of each write that the bucket has not confirmed.
+var ErrWriteFailed = errors.New("write object")
+
 var errWrongChecksum = errors.New("its checksum is wrong, so it has been truncated or altered")
 
 var (
@@ -138,7 +141,7 @@ func (s objectStore) writeValue(ctx context.Context, key string, value codec.Val
 
 func (s objectStore) writeObject(ctx context.Context, key string, object []byte) error {
 	if err := s.objects.CreateObject(ctx, key, object); err != nil {
-		return fmt.Errorf("write object %s: %w", key, err)
+		return fmt.Errorf("%w %s: %w", ErrWriteFailed, key, err)
 	}
 	return nil
 }
@@ -160,7 +163,7 @@ func describeDamage(key string, cause error) error {
 }
 
 func describeReadError(key string, err error) error {
-	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrTooLarge) || errors.Is(err, bucket.ErrTruncated) {
+	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrTooLarge) || errors.Is(err, bucket.ErrTruncated) || errors.Is(err, bucket.ErrUnreadable) {
 		return describeDamage(key, err)
 	}
 	return fmt.Errorf("read object %s: %w", key, err)

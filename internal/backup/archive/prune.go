@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -21,65 +23,134 @@ type Pruning struct {
 	ObjectCount int
 }
 
+// prunePlan is the work of one prune of a series.
+type prunePlan struct {
+	// name is that of Pruning.
+	name string
+	// keys is in the order in which the objects may be deleted.
+	keys []string
+	// oldest is the first point to retain, or nil. dropped has the points before it.
+	oldest  *Manifest
+	dropped []Point
+	// erasureTime is that of the latest deletion among oldest and dropped, or zero.
+	erasureTime time.Time
+	// straddling has the segments that may have records from both sides of oldest, if that has no older blocks.
+	straddling []*logObject
+}
+
 // Prune deletes what no restore to cutoff or a later time needs. It skips a series whose
 // name does not start with prefix. Every point that remains after an interruption is complete.
-func (s Series) Prune(ctx context.Context, cutoff time.Time, prefix string) (result Pruning, err error) {
-	keys, err := s.listExpiredKeys(ctx, cutoff, prefix, &result)
-	if err == nil {
-		result.ObjectCount, err = s.archive.deleteObjects(ctx, keys)
+// It fails instead of deleting commits that the cluster may have lost.
+func (s Series) Prune(ctx context.Context, cutoff time.Time, prefix string) (Pruning, error) {
+	return s.pruneObjects(ctx, cutoff, prefix, false)
+}
+
+// PruneLostCommits is Prune that also deletes the commits that the cluster may have lost.
+func (s Series) PruneLostCommits(ctx context.Context, cutoff time.Time, prefix string) (Pruning, error) {
+	return s.pruneObjects(ctx, cutoff, prefix, true)
+}
+
+func (s Series) pruneObjects(ctx context.Context, cutoff time.Time, prefix string, discardsLost bool) (result Pruning, err error) {
+	var plan prunePlan
+	err = s.planPrune(ctx, cutoff, prefix, &plan)
+	if result.Name = plan.name; err != nil {
+		return result, err
+	}
+	if len(plan.dropped) > 0 && !discardsLost {
+		if err := s.checkLosses(ctx, plan.dropped, plan.oldest); err != nil {
+			return result, err
+		}
+	}
+	if err := s.verifySuccessor(ctx, plan.dropped, plan.oldest); err != nil {
+		return result, s.ignoreIfPruned(ctx, Point{sequence: plan.oldest.sequence}, err)
+	}
+	if !plan.erasureTime.IsZero() {
+		if err := s.recordErasure(ctx, plan.erasureTime); err != nil {
+			return result, err
+		}
+	}
+	result.ObjectCount, err = s.archive.deleteObjects(ctx, plan.keys)
+	for _, segment := range plan.straddling {
+		if err == nil {
+			if err = s.trimSegment(ctx, segment, plan.oldest); errors.Is(err, errRemoved) {
+				err = nil
+			}
+		}
 	}
 	return result, err
 }
 
-// listExpiredKeys returns them in the order in which they may be deleted, and sets result.Name.
-func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix string, result *Pruning) (keys []string, err error) {
+// verifySuccessor fails unless successor is as intact as the dropped points. The layers that it shares with the first of them cannot
+// make a difference, so each layer is read once in its life.
+func (s Series) verifySuccessor(ctx context.Context, dropped []Point, successor *Manifest) error {
+	if len(dropped) == 0 {
+		return nil
+	}
+	layers := slices.Clone(successor.layers)
+	if first, err := s.ReadManifest(ctx, dropped[0]); err == nil {
+		layers = slices.DeleteFunc(layers, func(added layer) bool { return slices.Contains(first.layers, added) })
+	}
+	if err := s.verifyLayers(ctx, layers); err != nil {
+		return fmt.Errorf("the points before %s stay until an intact one replaces them: %w", FormatTime(successor.Time), err)
+	}
+	return nil
+}
+
+// planPrune sets only plan.name if the series is to be skipped.
+func (s Series) planPrune(ctx context.Context, cutoff time.Time, prefix string, plan *prunePlan) error {
 	// The layers and segments are listed first, so that none is judged by points that are older than the listing.
 	layerNames, err := s.archive.listNames(ctx, s.getKey(layerDirectory, ""))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	segments, err := s.archive.listLogObjects(ctx, s.getKey(logDirectory, ""))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	pointNames, err := s.archive.listNames(ctx, s.getKey(pointDirectory, ""))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	points, err := s.resolvePoints(ctx, pointNames)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// oldest is the first point to retain: the one that a restore to cutoff takes.
 	var oldest, newest Point
-	var usedLayers []layer
+	var dropped []Point
 	if len(points) > 0 {
-		points = points[max(countPointsUntil(points, cutoff), 1)-1:]
-		oldest, newest = points[0], points[len(points)-1]
+		index := max(countPointsUntil(points, cutoff), 1) - 1
+		dropped, points, oldest, newest = points[:index], points[index:], points[index], points[len(points)-1]
 	}
 	// Stalled writers can have added the first points under the numbers of pruned ones, on whose layers later points build.
 	// Such a point is no predecessor of any other. So after the first real predecessor, no point uses another old layer.
-	var previousID, oldestLSN uint64
+	var usedLayers []layer
+	var oldestManifest *Manifest
+	var previousID uint64
 	for _, point := range points {
 		manifest, err := s.ReadManifest(ctx, point)
 		if err != nil {
-			return nil, s.ignoreIfPruned(ctx, point, err)
-		} else if result.Name = manifest.Name; !strings.HasPrefix(result.Name, prefix) {
-			return nil, nil
+			return s.ignoreIfPruned(ctx, point, err)
+		} else if plan.name = manifest.Name; !strings.HasPrefix(plan.name, prefix) {
+			return nil
 		}
-		if point == oldest {
-			oldestLSN = manifest.Position.LSN
-		}
-		if previousID != 0 && manifest.predecessorID == previousID {
+		if oldestManifest = cmp.Or(oldestManifest, manifest); previousID != 0 && manifest.predecessorID == previousID {
 			break
 		}
 		usedLayers, previousID = append(usedLayers, manifest.layers...), manifest.getID(point.sequence)
 	}
+	plan.oldest, plan.dropped = oldestManifest, dropped
+	for _, point := range append(slices.Clone(dropped), oldest) {
+		if point.IsDeleted && !point.Time.After(cutoff) {
+			plan.erasureTime = point.Time
+		}
+	}
 	var oldestKeys []string
 	for _, name := range slices.Backward(pointNames) {
-		if point, _ := parsePointName(name); point.sequence != 0 && point.sequence < oldest.sequence {
-			keys = append(keys, s.getKey(pointDirectory, name))
-		} else if point.sequence == oldest.sequence {
+		switch point, _ := parsePointName(name); {
+		case strings.HasPrefix(name, reservationName) && (len(points) > 0 || s.isReservationAbandoned(ctx)), point.sequence != 0 && point.sequence < oldest.sequence:
+			plan.keys = append(plan.keys, s.getKey(pointDirectory, name))
+		case point.sequence == oldest.sequence:
 			oldestKeys = append(oldestKeys, s.getKey(pointDirectory, name))
 		}
 	}
@@ -89,18 +160,20 @@ func (s Series) listExpiredKeys(ctx context.Context, cutoff time.Time, prefix st
 			!slices.ContainsFunc(usedLayers, func(used layer) bool { return used.layerID == id })
 		isAbandoned := id.sequence > newest.sequence && time.Since(time.Unix(id.startTime, 0)) > abandonedLayerAge
 		if isValid && (isExpired || isAbandoned) {
-			keys = append(keys, s.getKey(layerDirectory, name))
+			plan.keys = append(plan.keys, s.getKey(layerDirectory, name))
 		}
 	}
 	for _, segment := range segments {
-		if isSegmentExpired(segment, points, oldestLSN, cutoff) {
-			keys = append(keys, segment.listDeletionOrder()...)
+		if isSegmentExpired(segment, plan.oldest, cutoff) {
+			plan.keys = append(plan.keys, segment.listDeletionOrder()...)
+		} else if plan.oldest != nil && len(plan.oldest.layers) <= 1 && !oldest.Time.After(cutoff) && segment.hasMarker && segment.firstTime < plan.oldest.GetScanTime().UnixMicro() {
+			plan.straddling = append(plan.straddling, segment)
 		}
 	}
 	if oldest.IsDeleted && !oldest.Time.After(cutoff) {
-		keys = append(keys, oldestKeys...)
+		plan.keys = append(plan.keys, oldestKeys...)
 	}
-	return keys, nil
+	return nil
 }
 
 // PruneUnusedLog deletes the segments up to cutoff if the series has no point. The database must have been
@@ -118,17 +191,21 @@ func (s Series) PruneUnusedLog(ctx context.Context, cutoff time.Time) error {
 	return err
 }
 
-// isSegmentExpired takes the retained points, and the LSN of the first.
-func isSegmentExpired(segment *logObject, points []Point, oldestLSN uint64, cutoff time.Time) bool {
+// isSegmentExpired takes the first retained point, or nil if the series has none.
+func isSegmentExpired(segment *logObject, oldest *Manifest, cutoff time.Time) bool {
 	lastTime := time.UnixMicro(segment.lastTime)
 	if lastTime.After(cutoff) {
 		return false
-	} else if len(points) == 0 {
+	} else if oldest == nil {
 		return time.Since(lastTime) > abandonedLayerAge // The first pass may still be running.
 	}
-	// Records above oldestLSN that are much older than that point belong to a lost history.
-	age := points[0].Time.Sub(lastTime)
-	return age >= 0 && (points[0].IsDeleted || segment.tag <= oldestLSN) || age > abandonedLayerAge
+	// Records above the LSN of oldest that are much older than that point belong to a lost history.
+	return oldest.supersedesRecords(segment.tag, segment.lastTime) || oldest.Time.Sub(lastTime) > abandonedLayerAge
+}
+
+// supersedesRecords reports whether no restore from m or a later point needs a record up to maxLSN and maxTime.
+func (m *Manifest) supersedesRecords(maxLSN uint64, maxTime int64) bool {
+	return maxTime <= m.Time.UnixMicro() && (!m.Position.Exists || maxLSN <= m.Position.LSN)
 }
 
 // ignoreIfPruned returns readErr, unless a concurrent prune has deleted point and so explains it.

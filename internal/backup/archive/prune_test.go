@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"path"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,7 +31,8 @@ func interruptAtEachOperation(t *testing.T, initialPoints string, run func(*fixt
 		// Nothing outlasts the database.
 		f.addPoints("id")
 		f.pruneUntil(time.Now())
-		require.Equal(t, []string{descriptorKey}, f.listKeys())
+		keys := f.listKeys()
+		require.Equal(t, []string{getErasureDirectory(false), descriptorKey}, append([]string{path.Dir(keys[0])}, keys[1:]...))
 		if operationCount.Load() < operationNumber {
 			return
 		}

@@ -22,6 +22,10 @@ const (
 	layerDirectory  = "layers"
 	listPageSize    = 1000
 	deletedSize     = "deleted"
+	// orderCheckCount is the number of names whose order findNewestSequence checks.
+	orderCheckCount = 16
+	// maxClockSkew is the difference between the clocks of two machines that still counts as synchronized.
+	maxClockSkew = time.Minute
 )
 
 // ErrNoPoint reports that a series has no state for the requested time.
@@ -74,6 +78,7 @@ func (a *Archive) ListSeries(ctx context.Context) (all []Series, err error) {
 	return all, err
 }
 
+// listNames returns them in ascending order.
 func (a *Archive) listNames(ctx context.Context, directory string) (names []string, err error) {
 	for name, err := range a.objects.ListDirectory(ctx, directory, listPageSize) {
 		if err != nil {
@@ -81,11 +86,15 @@ func (a *Archive) listNames(ctx context.Context, directory string) (names []stri
 		}
 		names = append(names, name)
 	}
+	slices.Sort(names)
 	return names, nil
 }
 
 // IsSnapshotOf reports whether s is the series of a snapshot of database.
 func (s Series) IsSnapshotOf(database Series) bool { return strings.HasPrefix(s.ID, database.ID+"-") }
+
+// IsSnapshot reports whether s is the series of a snapshot.
+func (s Series) IsSnapshot() bool { return strings.Contains(s.ID, "-") }
 
 func (s Series) getKey(directory, name string) string {
 	return path.Join(seriesDirectory, s.ID, directory, name)
@@ -126,15 +135,23 @@ func parsePointName(name string) (point Point, isComplete bool) {
 // findNewestSequence returns 0 if the series has no point.
 func (s Series) findNewestSequence(ctx context.Context) (uint64, error) {
 	directory := s.getKey(pointDirectory, "")
-	for name, err := range s.archive.objects.ListDirectory(ctx, directory, 1) {
+	var names []string
+	var sequence uint64
+	for name, err := range s.archive.objects.ListDirectory(ctx, directory, orderCheckCount) {
 		if err != nil {
 			return 0, fmt.Errorf("list %s: %w", directory, err)
 		}
 		if point, isComplete := parsePointName(name); isComplete {
-			return point.sequence, nil
+			sequence = max(sequence, point.sequence)
 		}
+		if names = append(names, name); len(names) < orderCheckCount || sequence == 0 {
+			continue
+		} else if !slices.IsSorted(names) {
+			return 0, fmt.Errorf("list %s: %w: the listing is not sorted by key", directory, bucket.ErrUnsupported)
+		}
+		break
 	}
-	return 0, nil
+	return sequence, nil
 }
 
 // ReadManifest wraps ErrDamaged for a manifest that is missing, is altered or contradicts its summary.
@@ -188,6 +205,32 @@ func countPointsUntil(points []Point, limit time.Time) int {
 	return sort.Search(len(points), func(index int) bool { return points[index].Time.After(limit) })
 }
 
+// countStatesUntil is countPointsUntil, except for the points whose states are older than their times.
+func (s Series) countStatesUntil(ctx context.Context, points []Point, limit time.Time) (int, error) {
+	count := countPointsUntil(points, limit)
+	// Times ascend, so a point with a time in the future delays those of all later ones by a microsecond each.
+	for index := max(count, 1); index < len(points); index++ {
+		if point := points[index]; !point.IsDeleted && time.Until(point.Time) > maxClockSkew && point.Time.Sub(points[index-1].Time) == time.Microsecond {
+			if manifest, err := s.ReadManifest(ctx, point); err != nil {
+				return 0, err
+			} else if manifest.scanTime <= limit.UnixMicro() {
+				return 0, fmt.Errorf("a clock was ahead, so the restore points of %q from %s on have times from %s on; omit --at, or set it to a time of `picket backup list`",
+					manifest.Name, FormatTime(time.UnixMicro(manifest.scanTime)), FormatTime(point.Time))
+			}
+			break
+		}
+	}
+	// A snapshot has the content of its point since its creation.
+	if s.IsSnapshot() && count < len(points) && !points[count].IsDeleted {
+		if manifest, err := s.ReadManifest(ctx, points[count]); err != nil {
+			return 0, err
+		} else if manifest.creationTime != 0 && manifest.creationTime <= limit.UnixMicro() {
+			count++
+		}
+	}
+	return count, nil
+}
+
 // findManifest returns the last point at or before limit, or the newest one if limit is nil. If the series also records its
 // deletion by then, deletionTime is the time of that point. It wraps ErrNoPoint if there never was such a state.
 func (s Series) findManifest(ctx context.Context, limit *time.Time) (manifest *Manifest, deletionTime time.Time, err error) {
@@ -199,7 +242,9 @@ func (s Series) findManifest(ctx context.Context, limit *time.Time) (manifest *M
 	}
 	count := len(points)
 	if limit != nil {
-		count = countPointsUntil(points, *limit)
+		if count, err = s.countStatesUntil(ctx, points, *limit); err != nil {
+			return nil, deletionTime, err
+		}
 	}
 	end := min(count+1, len(points))
 	for ; count > 0 && points[count-1].IsDeleted; count-- {

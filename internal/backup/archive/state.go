@@ -46,6 +46,18 @@ func (r *LogReader) FindState(ctx context.Context, s Series, limit *time.Time) (
 // GetDownloadSize returns the uncompressed bytes of the point's layers.
 func (s *State) GetDownloadSize() int64 { return s.manifest.GetDownloadSize() }
 
+// FindMaxSize returns the largest size that the database has at the point or at the end of a later run.
+func (s *State) FindMaxSize(ctx context.Context) (maxSize uint64, err error) {
+	maxSize, afterLSN := s.manifest.Position.Size, s.manifest.Position.LSN
+	_, err = s.logs.useLog(ctx, s.series, &afterLSN, s.maxTime, func(entries []runEntry) error {
+		for _, entry := range entries {
+			maxSize = max(maxSize, entry.databaseSize)
+		}
+		return nil
+	})
+	return maxSize, err
+}
+
 // Extract writes s to an empty file, and verifies the result.
 // It calls addProgress concurrently, with byte counts whose sum is GetDownloadSize.
 func (s *State) Extract(ctx context.Context, file *os.File, addProgress func(int64)) error {

@@ -81,6 +81,15 @@ func (a *Archive) verifyLogObjects(ctx context.Context, parent string, concurren
 	return slices.DeleteFunc(problems, func(problem error) bool { return problem == nil }), err
 }
 
+func (s Series) verifyLayers(ctx context.Context, layers []layer) error {
+	for _, verified := range layers {
+		if err := s.verifyLayer(ctx, verified); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (s Series) verifyLayer(ctx context.Context, verified layer) error {
 	for indexOffset := uint64(0); indexOffset < verified.storedBlockCount; indexOffset += indexBlockCount {
 		expected, err := s.readIndex(ctx, verified, indexOffset)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -46,12 +47,19 @@ type Writer struct {
 	series Series
 	// Newest is nil if the series has no point, or the newest manifest is damaged.
 	Newest *Manifest
-	// newestSequence is 0 if the series has no point.
+	// NewestIntact is Newest, or else the newest manifest that is not damaged, or nil.
+	NewestIntact *Manifest
+	// Damage is nil, or the reason why Newest is nil.
+	Damage error
+	// newestSequence is 0 if the series has no point. AddState then sets sequence.
 	newestSequence, sequence uint64
 	openTime                 time.Time
-	// LogStartTime, unless it is zero, makes AddState add a point for unchanged content too, so that the next record can be
-	// replayed. Newest then suffices only if it has the same position, and its scan has started after that time.
+	// LogStartTime is the time up to which the log may be damaged, or zero. Newest suffices only if its scan has started later.
 	LogStartTime time.Time
+	// CreationTime is that of a snapshot, or zero.
+	CreationTime time.Time
+	// LossTime is the result of Tip.FindLossTime for the added state.
+	LossTime time.Time
 }
 
 // Upload describes the result of a Writer.
@@ -72,37 +80,46 @@ func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
 		return nil, err
 	}
 	if w.newestSequence == 0 {
-		// A slow prune may still delete the keys of an earlier series of this name, so numbers do not restart at 1.
-		w.sequence = uint64(time.Now().UnixMicro())
 		return w, nil
 	}
 	w.sequence = w.newestSequence + 1
-	if w.Newest, err = s.ReadManifest(ctx, Point{sequence: w.newestSequence}); err != nil && !errors.Is(err, ErrDamaged) {
-		return nil, err
+	w.Newest, err = s.ReadManifest(ctx, Point{sequence: w.newestSequence})
+	if w.NewestIntact = w.Newest; !errors.Is(err, ErrDamaged) {
+		return w, err
 	}
-	return w, nil
+	w.Damage = err
+	points, err := s.ListPoints(ctx)
+	for _, point := range slices.Backward(points) {
+		if w.NewestIntact, err = s.ReadManifest(ctx, point); !errors.Is(err, ErrDamaged) {
+			return w, err
+		}
+		err = nil
+	}
+	return w, err
 }
 
 // IsCurrent reports whether a database at position needs no new point. One that has outlasted a loss needs one, so that its deletion can be recorded.
 func (w *Writer) IsCurrent(position wire.Position, history *placement.History) bool {
-	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) && w.Newest.scanTime > w.LogStartTime.UnixMicro() &&
-		(countStoredBlocks(w.Newest.layers) == countBlocks(w.Newest.layers) || !hasExpiredBase(w.Newest.layers))
+	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) && w.Newest.scanTime > max(w.LogStartTime.UnixMicro(), 0) &&
+		!hasExpiredBlocks(w.Newest.layers, countStoredBlocks(w.Newest.layers), countBlocks(w.Newest.layers))
 }
 
-func hasExpiredBase(layers []layer) bool {
-	return len(layers) == 0 || time.Since(time.Unix(layers[0].startTime, 0)) > maxBaseAge
+// hasExpiredBlocks reports whether a state of blockCount blocks keeps overwritten ones in a base that is older than maxBaseAge.
+func hasExpiredBlocks(layers []layer, storedBlockCount, blockCount uint64) bool {
+	return storedBlockCount != blockCount && (len(layers) == 0 || time.Since(time.Unix(layers[0].startTime, 0)) > maxBaseAge)
 }
 
-// AddDeletion records the deletion of the database of Newest, or wraps ErrLost. state has no database, and was read before history.
+// AddDeletion records the deletion of the database of NewestIntact, or wraps ErrLost. state has no database, and was read before history.
 func (w *Writer) AddDeletion(ctx context.Context, state wire.LockState, history *placement.History) (Upload, error) {
-	if err := cmp.Or(w.series.archive.CheckHistory(history), w.Newest.checkDeletion(state, history)); err != nil {
+	if err := cmp.Or(w.series.archive.CheckHistory(history), w.NewestIntact.checkDeletion(state, history)); err != nil {
 		return Upload{}, err
 	}
-	return Upload{Kind: "deleted"}, w.commitPoint(ctx, w.newManifest(w.Newest.Name, wire.Position{}))
+	return Upload{Kind: "deleted"}, w.commitPoint(ctx, w.newManifest(w.NewestIntact.Name, wire.Position{}))
 }
 
 // AddState adds the state of source, whose lock name is name. Unless forcesBase, it adds nothing
-// if Newest has the same content, and uploads only the differences where that pays.
+// if Newest is current, and uploads only the differences where that pays. Equal content
+// at another position gets a point too, because the log after Newest can lead to other content.
 func (w *Writer) AddState(ctx context.Context, name string, source Source, forcesBase bool) (Upload, error) {
 	ctx, cancel := context.WithTimeout(ctx, passTimeout)
 	defer cancel()
@@ -110,7 +127,15 @@ func (w *Writer) AddState(ctx context.Context, name string, source Source, force
 	if err := w.series.archive.CheckHistory(history); err != nil {
 		return Upload{}, err
 	}
+	if w.newestSequence == 0 {
+		var err error
+		if w.sequence, err = w.series.reserveFirstSequence(ctx); err != nil {
+			return Upload{}, err
+		}
+		defer w.series.releaseFirstSequence(ctx)
+	}
 	manifest := w.newManifest(name, source.GetPosition())
+	manifest.creationTime, manifest.lossTime = max(w.CreationTime.UnixMicro(), 0), max(w.LossTime.UnixMicro(), 0)
 	manifest.history, manifest.scanTime, manifest.checksumSeed = history.GetPosition(), w.openTime.UnixMicro(), source.GetChecksumSeed()
 	if w.Newest != nil && w.Newest.Position.Exists && !forcesBase {
 		if upload, err := w.addIncrement(ctx, manifest, source); !errors.Is(err, errNeedsBase) && !errors.Is(err, ErrDamaged) {
@@ -138,9 +163,7 @@ func (w *Writer) addIncrement(ctx context.Context, manifest *Manifest, source So
 	switch blockCount := placement.CountBlocks(manifest.Position.Size); {
 	case err != nil:
 		return Upload{}, err
-	case w.LogStartTime.IsZero() && w.Newest.hasContent(manifest.Position.Size, changes.stateDigest) && manifest.Position.LSN >= w.Newest.Position.LSN && w.IsCurrent(w.Newest.Position, source.GetHistory()):
-		return Unchanged, nil
-	case manifest.Position.LSN <= w.Newest.Position.LSN && manifest.Position != w.Newest.Position, hasExpiredBase(parent),
+	case manifest.Position.LSN <= w.Newest.Position.LSN && manifest.Position != w.Newest.Position, hasExpiredBlocks(parent, countStoredBlocks(parent)+changes.count, blockCount),
 		changes.count > blockCount/2, countStoredBlocks(parent)+changes.count > 2*blockCount:
 		return Upload{}, errNeedsBase
 	}
@@ -172,13 +195,16 @@ func selectParent(layers []layer) []layer {
 
 func (w *Writer) newManifest(name string, position wire.Position) *Manifest {
 	microseconds := time.Now().UnixMicro()
-	if w.Newest != nil {
-		microseconds = max(microseconds, w.Newest.Time.UnixMicro()+1)
+	if w.NewestIntact != nil {
+		microseconds = max(microseconds, w.NewestIntact.Time.UnixMicro()+1)
 	}
 	pointTime := time.UnixMicro(microseconds).UTC()
 	manifest := &Manifest{Name: name, Time: pointTime, firstTime: pointTime, Position: position, hasPredecessor: w.newestSequence != 0}
 	if w.Newest != nil && w.Newest.Position.Exists {
-		manifest.firstTime, manifest.predecessorID = w.Newest.firstTime, w.Newest.getID(w.newestSequence)
+		manifest.predecessorID = w.Newest.getID(w.newestSequence)
+	}
+	if w.NewestIntact != nil && w.NewestIntact.Position.Exists {
+		manifest.firstTime = w.NewestIntact.firstTime
 	}
 	return manifest
 }
@@ -197,8 +223,13 @@ func (w *Writer) commitPoint(ctx context.Context, manifest *Manifest) error {
 		return err
 	}
 	// After any error the manifest may be stored, so its layer stays.
-	if err := s.archive.writeValue(ctx, s.getManifestKey(w.sequence), manifest); errors.Is(err, bucket.ErrExists) {
-		return ErrConflict
+	key := s.getManifestKey(w.sequence)
+	object := s.archive.encodeObject(key, codec.AppendValue(nil, manifest))
+	if err := s.archive.writeObject(ctx, key, object); errors.Is(err, bucket.ErrExists) {
+		// A repeated request finds the object of its own first attempt.
+		if stored, err := s.archive.objects.ReadObject(ctx, key); err != nil || !bytes.Equal(stored, object) {
+			return ErrConflict
+		}
 	} else if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,12 @@ import (
 	"strings"
 )
 
-// MaxObjectSize is the limit in bytes of an object.
-const MaxObjectSize = 32 << 20
+const (
+	// MaxObjectSize is the limit in bytes of an object.
+	MaxObjectSize = 32 << 20
+	// DescriptorKey is that of the first object of a backup. Its content is unique, and never changes.
+	DescriptorKey = "picket-backup"
+)
 
 // Errors of a Bucket.
 var (
@@ -20,6 +25,13 @@ var (
 	ErrExists    = errors.New("the object exists")
 	ErrTooLarge  = errors.New("the object is too large")
 	ErrTruncated = errors.New("the object is truncated")
+	// ErrUnreadable reports a failure of one object, in a bucket that works otherwise.
+	ErrUnreadable = errors.New("the storage cannot read the object")
+	// ErrDetached and ErrReplaced report a location that does not have the descriptor of Bucket.BindDescriptor.
+	ErrDetached = errors.New("the backup has been removed or unmounted: its URL has no object " + DescriptorKey)
+	ErrReplaced = errors.New("another backup has replaced the one at the URL")
+	// ErrUnsupported reports a bucket without conditional writes or without sorted listings.
+	ErrUnsupported = errors.New("the bucket is not supported")
 )
 
 // Bucket is a set of objects whose keys are relative paths. Each operation sees all that have
@@ -35,8 +47,18 @@ type Bucket interface {
 	// DeleteObject also succeeds if key has no object.
 	DeleteObject(ctx context.Context, key string) error
 	// ListDirectory yields the base names of the objects and subdirectories in directory, and ends after an error.
-	// The names of objects ascend. One request fetches up to pageSize names.
+	// If CheckSupport succeeds, the names of objects ascend. One request fetches up to pageSize names.
 	ListDirectory(ctx context.Context, directory string, pageSize int) iter.Seq2[string, error]
+
+	// BindDescriptor returns the same bucket, restricted to the backup whose object DescriptorKey has content.
+	// A successful CreateObject has then stored its object in that backup. Otherwise it wraps ErrDetached or ErrReplaced.
+	BindDescriptor(content []byte) Bucket
+	// CheckDescriptor wraps ErrDetached or ErrReplaced unless the location has the content of BindDescriptor.
+	CheckDescriptor(ctx context.Context) error
+	// CheckSupport wraps ErrUnsupported if the bucket overwrites objects or does not sort its listings. It may create objects in probeDirectory.
+	CheckSupport(ctx context.Context) error
+	// IdentifyLocation returns different results for a backup and its copy. Two ways to reach one backup can differ too.
+	IdentifyLocation() (string, error)
 }
 
 // Open returns the bucket at s3://BUCKET/PATH or file:///PATH. It does no I/O.
@@ -51,7 +73,7 @@ func Open(address string) (Bucket, error) {
 	case location.Scheme == "s3" && location.Host != "":
 		return openS3(location.Host, location.Path)
 	case location.Scheme == "file" && location.Host == "" && location.Path != "":
-		return directoryBucket{location.Path}, nil
+		return directoryBucket{root: location.Path}, nil
 	}
 	return nil, fmt.Errorf("URL is %q, %s", address, expected)
 }
@@ -63,4 +85,17 @@ func readContent(source io.Reader, size int64) ([]byte, error) {
 	content := make([]byte, size)
 	_, err := io.ReadFull(source, content)
 	return content, err
+}
+
+// compareDescriptor takes the result of a read of DescriptorKey.
+func compareDescriptor(expected, actual []byte, readErr error) error {
+	switch {
+	case errors.Is(readErr, ErrNotFound):
+		return ErrDetached
+	case readErr != nil:
+		return fmt.Errorf("read object %s: %s", DescriptorKey, readErr.Error()) // The cause says nothing about the caller's object.
+	case !bytes.Equal(expected, actual):
+		return ErrReplaced
+	}
+	return nil
 }

@@ -4,8 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -14,17 +15,23 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
 
 const (
 	// operationTimeout ends a transfer that has stalled after the response header, which the library's own timeouts do not.
 	operationTimeout = 5 * time.Minute
 	maxAttemptCount  = 5
+	// retryDelay precedes the repetition of a request that the library does not repeat.
+	retryDelay = 100 * time.Millisecond
 )
 
 type s3Bucket struct {
 	client     *minio.Client
 	name, root string
+	// descriptor is nil unless the bucket is bound.
+	descriptor []byte
 }
 
 // openS3 takes its settings from the variables and files of the AWS command-line tool.
@@ -42,18 +49,56 @@ func openS3(name, root string) (Bucket, error) {
 		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", MaxRetries: maxAttemptCount,
 		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 	})
-	return s3Bucket{client, name, root}, err
+	return s3Bucket{client: client, name: name, root: root}, err
 }
 
 func (b s3Bucket) getFullKey(key string) string { return path.Join("/", b.root, key)[1:] }
 
+func (b s3Bucket) BindDescriptor(content []byte) Bucket {
+	b.descriptor = content
+	return b
+}
+
+func (b s3Bucket) CheckDescriptor(ctx context.Context) error {
+	if b.descriptor == nil {
+		return nil
+	}
+	content, err := b.ReadObject(ctx, DescriptorKey)
+	return compareDescriptor(b.descriptor, content, err)
+}
+
+func (b s3Bucket) IdentifyLocation() (string, error) {
+	return path.Join(b.client.EndpointURL().Host, b.name, b.root), nil
+}
+
+// CreateObject checks the descriptor before and after the write, because S3 has no condition on another object.
 func (b s3Bucket) CreateObject(ctx context.Context, key string, content []byte) error {
+	if err := b.CheckDescriptor(ctx); err != nil {
+		return err
+	}
+	putErr := b.putObject(ctx, key, content)
+	if putErr != nil && !errors.Is(putErr, ErrExists) {
+		return putErr
+	}
+	err := b.CheckDescriptor(ctx)
+	if putErr == nil && errors.Is(err, ErrReplaced) {
+		err = errors.Join(err, b.DeleteObject(ctx, key))
+	}
+	return cmp.Or(err, putErr)
+}
+
+func (b s3Bucket) putObject(ctx context.Context, key string, content []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, b.getFullKey(key), bytes.NewReader(content), int64(len(content)), options)
-	return translateError(err)
+	for attemptCount := 1; ; attemptCount++ {
+		// Amazon answers a conditional write with 409 while another request changes the key.
+		_, err := b.client.PutObject(ctx, b.name, b.getFullKey(key), bytes.NewReader(content), int64(len(content)), options)
+		if minio.ToErrorResponse(err).StatusCode != http.StatusConflict || attemptCount == maxAttemptCount || clock.Sleep(ctx, retryDelay) != nil {
+			return translateError(err)
+		}
+	}
 }
 
 func (b s3Bucket) ReadObject(ctx context.Context, key string) ([]byte, error) {
@@ -72,15 +117,33 @@ func (b s3Bucket) ReadRange(ctx context.Context, key string, offset, size int64)
 	return content, err
 }
 
+// getObject repeats a download that ends within its body.
 func (b s3Bucket) getObject(ctx context.Context, key string, options minio.GetObjectOptions) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 	defer cancel()
-	body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getFullKey(key), options)
-	if err != nil {
-		return nil, translateError(err)
+	for attemptCount := 1; ; attemptCount++ {
+		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getFullKey(key), options)
+		if minio.ToErrorResponse(err).StatusCode == http.StatusInternalServerError {
+			return nil, b.explainServerError(ctx, key, err)
+		} else if err != nil {
+			return nil, translateError(err)
+		}
+		content, err := readContent(body, info.Size)
+		if _ = body.Close(); err == nil || errors.Is(err, ErrTooLarge) {
+			return content, err
+		}
+		if attemptCount == maxAttemptCount || clock.Sleep(ctx, retryDelay) != nil {
+			return nil, b.explainServerError(ctx, key, err)
+		}
 	}
-	defer func() { _ = body.Close() }()
-	return readContent(body, info.Size)
+}
+
+// explainServerError takes a repeated failure to read key, and wraps ErrUnreadable if the server can read another object.
+func (b s3Bucket) explainServerError(ctx context.Context, key string, err error) error {
+	if key != DescriptorKey && b.descriptor != nil && b.CheckDescriptor(ctx) == nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return err
 }
 
 func (b s3Bucket) DeleteObject(ctx context.Context, key string) error {
@@ -89,25 +152,13 @@ func (b s3Bucket) DeleteObject(ctx context.Context, key string) error {
 	return b.client.RemoveObject(ctx, b.name, b.getFullKey(key), minio.RemoveObjectOptions{})
 }
 
-func (b s3Bucket) ListDirectory(ctx context.Context, directory string, pageSize int) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
-		defer cancel()
-		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.getFullKey(directory) + "/", MaxKeys: pageSize}) {
-			if !yield(path.Base(object.Key), object.Err) || object.Err != nil {
-				return
-			}
-		}
-		// The library's iterator can end without an error when ctx does.
-		if err := ctx.Err(); err != nil {
-			yield("", err)
-		}
-	}
-}
-
 func translateError(err error) error {
-	switch minio.ToErrorResponse(err).Code {
+	switch response := minio.ToErrorResponse(err); response.Code {
 	case minio.NoSuchKey:
+		// The library also gives this code to a 404 without an S3 error document, such as that of a proxy without a route.
+		if response.XMLName.Local == "" {
+			return errors.New("the response has the HTTP status 404, but is no S3 error; check the proxy or gateway before the bucket")
+		}
 		return ErrNotFound
 	case minio.InvalidRange:
 		return ErrTruncated

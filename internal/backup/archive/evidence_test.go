@@ -1,0 +1,106 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+)
+
+func TestDamagedBundleStaysWhileARestoreNeedsIt(t *testing.T) {
+	t.Parallel()
+	// These offsets from the end and the start are in a run and in the directory.
+	for _, offset := range []int{-20, 20} {
+		runLogTest(t, nil, func(f *logFixture) {
+			f.storeBundle(f.commitRecords(2))
+			path := filepath.Join(f.directory, f.listLogKeys(logDirectory)[0])
+			content, err := os.ReadFile(path)
+			require.NoError(f, err)
+			content[(offset+len(content))%len(content)] ^= 1
+			require.NoError(f, os.WriteFile(path, content, 0o600))
+			regroupExpired := func() error {
+				spool, err := os.Create(filepath.Join(f.TempDir(), "spool"))
+				require.NoError(f, err)
+				return errors.Join(f.series.archive.Regroup(f.Context(), Regrouping{Cutoff: time.Now(), ExpiryTime: time.Now(), Spool: spool}), spool.Close())
+			}
+			require.ErrorIs(f, regroupExpired(), ErrDamaged)
+			_, err = f.tryRestore(f.series, time.Now().Unix())
+			require.ErrorIs(f, err, ErrDamaged)
+
+			f.addPoint()
+			require.ErrorIs(f, regroupExpired(), ErrDamaged, "the earlier point is still retained")
+			f.pruneUntil(time.Now())
+			require.NoError(f, regroupExpired())
+			require.Empty(f, f.listLogKeys(logDirectory))
+		})
+	}
+}
+
+func TestPruneErasesTheRecordsBeforeABaseFromALaterSegment(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		f.storeBundle(f.commitRecords(2))
+		time.Sleep(time.Second)
+		f.runPass(true)
+		basePosition := f.database.position
+		f.storeBundle(f.commitRecords(2))
+		require.NoError(f, f.tryRegroup(f.series))
+		f.pruneUntil(time.Now())
+		log, err := f.series.NewLogReader().readLog(f.Context(), f.series, 0, time.Now().UnixMicro(), nil)
+		require.NoError(f, err)
+		require.Equal(f, GetMark(basePosition), log.entries[0].previous)
+		f.expectRestore(time.Now().Unix(), time.Now().Unix())
+	})
+}
+
+func TestRestoreFailsBeforePointsThatAClockHasPostdated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, nil)
+	f.addPoints("b")
+	writer, err := f.series.OpenWriter(t.Context())
+	require.NoError(t, err)
+	postdated := *writer.Newest
+	postdated.Time = postdated.Time.Add(time.Hour)
+	require.NoError(t, writer.commitPoint(t.Context(), &postdated))
+	earlierTime := time.Now()
+	time.Sleep(time.Microsecond)
+	f.addPoints("i")
+	_, err = f.restoreState(new(time.Now()))
+	require.ErrorContains(t, err, "a clock was ahead")
+	for _, limit := range []*time.Time{nil, &earlierTime} {
+		_, err = f.restoreState(limit)
+		require.NoError(t, err)
+	}
+}
+
+func TestOnlyARollbackOrAForkCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		rollsBack   bool
+		recordCount int
+	}{{false, 0}, {false, 4}, {true, 0}, {true, 4}} {
+		runLogTest(t, nil, func(f *logFixture) {
+			f.storeBundle(f.commitRecords(1))
+			survivor := f.database
+			f.storeBundle(f.commitRecords(2))
+			var expected int64
+			if c.rollsBack {
+				f.database, expected = survivor, time.Now().UnixMicro()
+			}
+			f.database.history = placement.History{Tick: 9, Timelines: []placement.Timeline{{ID: 5, FirstTick: 9}}}
+			if c.recordCount > 0 {
+				f.storeBundle(f.commitRecords(c.recordCount))
+			}
+			writer, err := f.series.OpenWriter(f.Context())
+			require.NoError(f, err)
+			tip, err := writer.FindTip(f.Context(), f.series.NewLogReader(), f.database.position, f.database.GetHistory())
+			require.NoError(f, err)
+			require.Equal(f, expected, max(tip.FindLossTime(f.database.position, f.database.GetHistory()).UnixMicro(), 0), "%+v", c)
+		})
+	}
+}
