@@ -31,11 +31,12 @@ type Audit struct {
 // blocks and records too. It wraps ErrConflict if a prune has deleted the point meanwhile.
 func (r *LogReader) AuditSeries(ctx context.Context, s Series, readsContent bool) (audit Audit, err error) {
 	state, err := r.FindState(ctx, s, nil)
-	if errors.Is(err, ErrNoPoint) {
+	switch {
+	case errors.Is(err, ErrNoPoint):
 		return audit, nil
-	} else if errors.Is(err, ErrDamaged) {
+	case errors.Is(err, ErrDamaged):
 		return Audit{Damage: err, NeedsBase: true}, nil
-	} else if err != nil {
+	case err != nil:
 		return audit, err
 	}
 	if readsContent {
