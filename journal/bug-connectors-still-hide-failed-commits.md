@@ -59,14 +59,14 @@ An import into a local file is exempt if its transaction stays open and every Pi
 
 ### A dropped blob
 
-A program that writes a blob outside a transaction, drops it, and calls neither `commit()` nor `close()` on the blob or its connection gets no exception. The cause is on stderr.
+A program that writes a blob outside a transaction, drops it, and then neither writes, commits nor closes its connection gets no exception. The cause is on stderr. The next write raises the failure before it runs, which `drop_blob_and_write` of `commits.py` checks.
 
 No fix exists that keeps correct programs working. The last call that can raise is `Blob.write()`, and up to its return this program is identical to one that goes on to write more and close the blob.
 A refusal there would refuse that program too. A commit there would split its writes into several transactions, so that a failure leaves half a value. The [asynchronous exception](bug-rollback-hook-deadlocks-python.md) was the attempt to raise later, and it failed.
 
 ### A write beside an open blob
 
-Outside a transaction, a write that runs while its connection has a writable blob open shares that blob's commit, in any thread. It returns before that commit, and so does `commit()`. Only the blob's `close()` reports a failure.
+Outside a transaction, a write that runs while its connection has a writable blob open shares that blob's commit, in any thread. It returns before that commit, whose failure the blob's `close()` reports. `commit()` also returned, and now raises `SQLITE_BUSY`, as it does within a transaction. The write then still commits with the blob.
 
 No fix exists that keeps correct programs working. In `with connection.blobopen(...) as blob: blob.write(a); connection.execute(insert); blob.write(b)`, the blob is closed only after `execute` has returned, so `execute` cannot wait for the commit.
 An earlier commit would store half a value, and a refusal would stop this program, which handles every failure. The same holds if it waits for another thread that runs the `execute`.

@@ -41,13 +41,10 @@ Four versions only made the pool discard the connection, and models that tested 
 The first version with a `ROLLBACK` lacked the third row. A model that tested it repeated a pooled batch in an outage, and the pool's later writes were never committed.
 Its loop also padded each remaining batch with spaces, to keep the offsets of syntax errors, so 10,000 statements took 28 s instead of 2 s. It now pads only after such an error.
 
-## What remains
+## The extension
 
-With the extension, a program must run `ROLLBACK` after the error. SQLite turns autocommit off after its last call of the VFS or of a hook, so the extension cannot end that transaction. It can only refuse a later write.
-
-That was built for the rollback journal: the VFS noted a rollback within a `RELEASE`, and failed the next write lock outside autocommit mode. The stray `INSERT` got `SQLITE_IOERR`.
-So did all three correct repetitions, on a healthy cluster: after `ROLLBACK; BEGIN`, after `ROLLBACK; SAVEPOINT` and after `ROLLBACK TO`. A second `RELEASE` still succeeded. The attempt was dropped.
-A rollback hook could exempt the first two where the host does not use it. `ROLLBACK TO` and `RELEASE` in an empty transaction call neither a hook nor the VFS.
+SQLite turns autocommit off after its last call of the VFS or of a hook. A first attempt noted a rollback within a `RELEASE`, and failed the next write lock outside autocommit mode. That also failed all three correct repetitions, so it was dropped.
+The VFS now [sees the next statement](bug-rolled-back-transaction-continues.md), and ends the transaction first.
 
 ## Cost
 
@@ -58,4 +55,4 @@ A query with a `RELEASE` bypasses the statement cache, and each query is searche
 
 `TestFailedReleaseTakesInNoLaterWrite`, `TestReleaseEndsOnlyRolledBackTransaction`, `TestPoolCommitsWritesAfterFailedBatch` and `TestFailedReleaseWithDeniedRollbackAcceptsNoWrite` fail without the fix.
 `TestPoolKeepsTransactionAfterFullStatement` fails with the first two attempts, and `TestPoolKeepsTransactionAfterFailedFirstStatement` with the fourth.
-`TestDifferentialBatchWithRelease` compares the driver's loop with that of mattn/go-sqlite3. `TestWriteAfterFailedReleaseInExtension` shows what remains.
+`TestDifferentialBatchWithRelease` compares the driver's loop with that of mattn/go-sqlite3. `TestWriteAfterFailedReleaseInExtension` covers the extension.

@@ -14,10 +14,18 @@ A connection of `node:sqlite` gets a rollback hook, which throws within `get()`,
 The first version missed `get()` on Node.js 22, which resets its statement in a tail call and so leaves no frame. A reset without any frame of the module now counts as that method.
 The test passed on 22.22, 24.16 and 26.10 from conda-forge. No official build with that module was tested.
 
+## A write beside an unfinished iterator
+
+An iterator that was neither finished nor ended kept its write active, so later writes succeeded without a commit. In Node.js, a trace callback now interrupts such a write, which rolls back both.
+That also refuses a correct loop over `RETURNING` rows outside a transaction, but it splits none, unlike the attempts below. A refusal without the rollback would: the end of the loop would commit the iterator's write alone.
+
+## PHP, Ruby and Java
+
+PDO's `fetchColumn()`, Ruby's `get_first_value` and the close of a JDBC `ResultSet` dropped the commit in the same way. A rollback hook now throws in PHP and Java. In Ruby it records the failure for a wrapper, because an exception would unwind SQLite's frames. `TestRecipesStoreOnlyReportedCommits` covers them.
+
 ## What remains
 
-- An iterator of `node:sqlite` that is neither finished nor ended keeps its write active, so later writes succeed without a commit, and no call of the VFS occurs in them.
-  `close()` reports the failure; the exit and the garbage collector cannot.
+- The row of an iterator or statement that the program never ends is returned before its commit. In PHP, Ruby and Java, later writes then share that commit. They are not refused, because `fetchColumn()` without `closeCursor()` is common.
 - No rule in the VFS can cover other connectors: SQLite has returned the row before the commit starts, and the VFS's only answer is the result code that the connector drops.
   Each needs its own wrappers, and those for Python's module [have had many bugs](bug-connectors-still-hide-failed-commits.md). APSW raises the failure in `fetchall()` and the cursor's `close()`, but not in its destructor.
 
@@ -47,4 +55,4 @@ Each open in Node.js walks the stack once. This was not measured.
 
 ## Tests
 
-`TestOtherConnectorsReportFailedCommits` fails without the fix, and shows both open cases.
+`TestOtherConnectorsReportFailedCommits` fails without the fix, and shows the open case of APSW.

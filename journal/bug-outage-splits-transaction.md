@@ -43,13 +43,12 @@ The third missed the commits that `executescript` and a change of `isolation_lev
 
 The call that has prepared the statement now raises the error, so it does not matter how the program commits. The VFS names the connection if a write transaction was open, and `execute`, `executemany` and `executescript` check for that at their end.
 They replace any other exception, because a program takes its transaction for intact after `no such column`. They also roll back an implicit `BEGIN`, so that `in_transaction` is false.
-As after any other `SQLITE_IOERR`, a later `commit()` then has nothing to do, and succeeds. It still checks for a statement that the undocumented `Connection.__call__` has prepared.
+As after any other `SQLITE_IOERR`, a later `commit()` then has nothing to do, and succeeds. It still checks for a statement that the undocumented `Connection.__call__` has prepared, and so do the setters of `isolation_level` and `autocommit`.
 
 Rejected without a build:
 
 | Option | Fault |
 |---|---|
-| Wrap the setters of `isolation_level` and `autocommit` | More wrappers, and each later way to commit would need one |
 | Make R*Tree's next preparation fail in the VFS, with `sqlite3_limit` or an authorizer | It would serve every connector. But no call follows in which to restore the setting, and the usual case would give `SQLITE_ERROR` instead of `SQLITE_IOERR` |
 
 The Go driver's pool also discards a connection whose `ROLLBACK` has failed. Its `IsValid` had hidden that check of mattn/go-sqlite3.

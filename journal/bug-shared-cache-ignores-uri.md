@@ -21,12 +21,14 @@ Rejected from SQLite's source, and not built:
 | A suffix on every call | It changes `sqlite3_db_filename` for all programs |
 | Refuse in `xOpen` | SQLite removes the shared flag before that call |
 
-## What remains
+## ATTACH beside an in-memory database
 
-A shared in-memory database is listed under its bare name without any call of the VFS, so a lookup can still find one that has the same name and `vfs=picket`.
-The automatic extension refuses such an open. It does not run for `ATTACH`, which then attaches the program's own in-memory database, as on 0.2.0. `TestAttachWithNameOfSharedMemoryDatabase` shows it.
+A shared in-memory database is listed under its bare name without any call of the VFS, so a lookup could still find one that had the same name and `vfs=picket`. `ATTACH` then attached it, and no write was stored.
 
-The lookup's only call to the VFS has the same arguments as the call that names a private cache. The attempt gave both a constant suffix, which `xOpen` turned into a URI parameter in SQLite's copy of the name.
+The registration now makes two opens that fail in `xFullPathname`, one shared and one private, and so learns the return address of the lookup. That call gets a suffix too, and its result names nothing. `TestAttachWithNameOfSharedMemoryDatabase` fails without that.
+If SQLite is built without optimization, or a VFS wraps Picket, the address may not tell the calls apart. The automatic extension then refuses such an open, but it does not run for `ATTACH`.
+
+The lookup's only call to the VFS has the same arguments as the call that names a private cache. An earlier attempt gave both a constant suffix, which `xOpen` turned into a URI parameter in SQLite's copy of the name.
 That fixed the case, but every VFS that wraps Picket then saw the suffix. A model that tested it appended a tenant's name in its wrapper, and two tenants silently shared one database. A wrapper that copied the name could not create one.
 Cutting the suffix from the middle would not help a wrapper that hashes the name, so the attempt was undone.
 

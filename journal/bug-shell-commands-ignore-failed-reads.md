@@ -19,11 +19,14 @@ The count now excludes the calls between `SQLITE_FCNTL_CKPT_START` and `SQLITE_F
 
 The status is also 1 after a failed read in `-cmd` or `-init`, whose errors the shell otherwise ignores without `-bail`.
 
-## What remains
+## Scripts that continued
 
-After the other commands, the shell runs the rest of its input, also with `-bail`, and the message comes only at its exit.
-An exit at the end of the failed statement was considered and not built. The profile callback gets only the statement's text, and `.sha3sum` runs its query through the function that runs the input, so that rule would also end the shell after an ordinary failed query. A failed preparation calls no callback.
+After the other commands, the shell ran the rest of its input, also with `-bail`. With that option, the extension now exits at the failed read, before any wrong output. The message then lacks the line number of a failed statement.
+The setting of `.bail` is private. But the shell prints the error of a statement before it prepares the next one, so a failure without a message is an ignored one, and the authorizer exits then, unless the input is a terminal.
+An exit at the end of the failed statement was rejected: `.sha3sum` runs its query through the function that runs the input, so that would also end the shell after an ordinary failed query.
+
+Without `-bail`, the command can still print wrong output, and commands that prepare no statement, such as `.system`, still run.
 
 ## Tests
 
-`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It expects the failure of `-bail`.
+`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It runs with `-bail` and with `.bail on`.

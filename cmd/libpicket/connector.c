@@ -1,21 +1,26 @@
 // Raises an exception in the host's language for a failed commit whose result a connector drops.
 //
 // Outside an explicit transaction, SQLite commits a blob in sqlite3_blob_close, and a statement
-// with unread RETURNING rows in sqlite3_reset. Python's sqlite3 and better-sqlite3 ignore those
-// results. The extension links neither runtime, so their functions come from dlsym.
+// with unread RETURNING rows in sqlite3_reset. Most connectors ignore those
+// results. The extension links no runtime, so their functions come from dlsym.
 #define _GNU_SOURCE
 #include "connector.h"
 
+#include <limits.h>
+#include <pthread.h>
 #include <string.h>
 
 #include "caller.h"
 #include "connection.h"
 #include "failure.h"
 #include "host.h"
+#include "java.h"
 #include "node.h"
+#include "php.h"
 #include "python.h"
 #include "python_connection.h"
 #include "register.h"
+#include "ruby.h"
 #include "shell.h"
 
 typedef bool database_filter(sqlite3 *connection, const abi_function *slots, const char *schema);
@@ -90,27 +95,66 @@ bool picket_has_pending_write(sqlite3 *connection, const abi_function *slots,
     return false;
 }
 
+bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots) {
+    return ((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection) &&
+           picket_has_pending_write(connection, slots, picket_has_unread_row) &&
+           (picket_find_caller(slots[SLOT_reset]) != NULL ||
+            picket_find_caller(slots[SLOT_finalize]) != NULL) &&
+           picket_has_database(connection, slots);
+}
+
+void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots,
+                              void (*hook)(void *)) {
+    ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(connection, hook,
+                                                                                connection);
+}
+
+// Each generation of forked processes needs static storage for a thread-local variable.
+static pthread_key_t flag_key;
+
+static void create_flag_key(void) {
+    if (pthread_key_create(&flag_key, NULL) != 0) {
+        flag_key = PTHREAD_KEYS_MAX; // The other functions refuse it.
+    }
+}
+
+bool picket_swap_thread_flag(bool value) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    pthread_once(&once, create_flag_key);
+    bool previous = pthread_getspecific(flag_key) != NULL;
+    if (previous != value) {
+        (void)pthread_setspecific(flag_key, value ? &flag_key : NULL);
+    }
+    return previous;
+}
+
 static bool is_in_object(const void *address, const char *name) {
     Dl_info location;
     return dladdr(address, &location) != 0 && strstr(location.dli_fname, name) != NULL;
 }
 
-static bool is_node_host;
-
-// better-sqlite3 contains its copy of SQLite, unless it was built to link one.
-static bool is_node_connector(const abi_function *slots) {
-    return is_node_host && (is_in_object(slots, "better_sqlite3") ||
-                            is_in_object(picket_find_external_caller(slots), "better_sqlite3"));
+void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, unsigned mask,
+                               abi_trace_callback callback) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    if (sqlite.trace_v2 != NULL) {
+        sqlite.trace_v2(connection, mask, callback, connection);
+    }
 }
 
-// Python's wrappers set the hook when they see a connection.
-static void set_rollback_hook(sqlite3 *connection, const abi_function *slots) {
-    if (is_node_connector(slots)) {
+static bool is_node_host;
+
+// Python's wrappers set their hook when they see a connection.
+static void set_hooks(sqlite3 *connection, const abi_function *slots) {
+    if (is_node_host) {
         picket_watch_node_connection(connection, slots);
-    } else if (is_node_host) {
-        picket_watch_builtin_connection(connection, slots);
     } else if (picket_is_shell()) {
         picket_watch_shell_commits(connection, slots);
+    } else if (picket_is_php_host()) {
+        picket_watch_php_connection(connection, slots);
+    } else if (picket_is_java_host()) {
+        picket_set_rollback_hook(connection, slots, picket_handle_java_rollback);
+    } else if (picket_is_ruby_host()) {
+        picket_set_rollback_hook(connection, slots, picket_handle_ruby_rollback);
     }
 }
 
@@ -118,16 +162,18 @@ static void set_rollback_hook(sqlite3 *connection, const abi_function *slots) {
 static void watch_attachment(sqlite3 *connection, const abi_routines *routines) {
     const abi_function *slots = picket_find_copy(routines->exec);
     if (picket_find_caller(slots[SLOT_step]) != NULL) {
-        set_rollback_hook(connection, slots);
+        set_hooks(connection, slots);
     }
 }
 
 __attribute__((constructor)) static void detect_host(void) {
     is_node_host = dlsym(RTLD_DEFAULT, "node_module_register") != NULL;
+    // sqlite-jdbc records the transaction itself, and never calls sqlite3_get_autocommit.
+    picket_host_requires_rollback = picket_is_java_host();
 }
 
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
-    set_rollback_hook(connection, slots);
+    set_hooks(connection, slots);
     picket_record_new_handle(connection, slots);
     // Within sqlite3.connect the GIL is safe to take: no other thread has the connection yet.
     if (picket_is_wrapping_pending() &&
@@ -137,10 +183,11 @@ void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
 }
 
 void picket_watch_loader(sqlite3 *connection, const abi_function *slots) {
-    if (is_node_host || picket_detect_shell(connection, slots)) {
+    if (is_node_host || picket_is_php_host() || picket_detect_shell(connection, slots)) {
         picket_notify_connection = watch_attachment;
     }
-    set_rollback_hook(connection, slots);
+    set_hooks(connection, slots);
+    picket_wrap_ruby_methods();
     if (dlsym(RTLD_DEFAULT, "Py_IsInitialized") != NULL) {
         picket_wrap_python_methods(picket_find_caller(slots[SLOT_step]) != NULL);
     }

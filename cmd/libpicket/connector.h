@@ -6,6 +6,8 @@
 
 #include "abi.h"
 
+#define DROPPED_COMMIT_MESSAGE "the commit of the statement has failed"
+
 #pragma GCC visibility push(hidden)
 
 // Reports whether a database of connection is on Picket.
@@ -29,8 +31,22 @@ bool picket_has_unread_row(const abi_function *slots, void *statement);
 bool picket_has_pending_write(sqlite3 *connection, const abi_function *slots,
                               statement_filter *matches);
 
-// Prepares a new connection, if the host is Python, Node.js or the shell. In Python it may take the
-// GIL, so only the automatic extension may call it.
+// Is for a rollback hook. Reports whether the commit of a write with unread rows has failed within
+// sqlite3_reset or sqlite3_finalize.
+bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots);
+
+// Sets a flag of this thread, by which a hook signals a wrapper, and returns its previous value.
+bool picket_swap_thread_flag(bool value);
+
+// The argument of hook is connection.
+void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots, void (*hook)(void *));
+
+// The context of callback is connection. It has no effect if SQLite is built without tracing.
+void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, unsigned mask,
+                               abi_trace_callback callback);
+
+// Prepares a new connection, if the host is a known one. In Python it may
+// take the GIL, so only the automatic extension may call it.
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots);
 
 // Prepares the host, and the connection that is loading the extension.

@@ -5,8 +5,11 @@
 #include "node.h"
 
 #include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
 
 #include "caller.h"
+#include "connection.h"
 #include "connector.h"
 #include "host.h"
 
@@ -19,36 +22,40 @@
 #define COMPILE_SCRIPT                                                                             \
     "_ZN2v86Script7CompileENS_5LocalINS_7ContextEEENS1_INS_6StringEEEPNS_12ScriptOriginE"
 #define RUN_SCRIPT "_ZN2v86Script3RunENS_5LocalINS_7ContextEEE"
+#define CONVERT_TO_BOOLEAN "_ZNK2v85Value12BooleanValueEPNS_7IsolateE"
 
 #define BUILTIN_NAMESPACE "_ZN4node6sqlite" // Of node:sqlite.
 
-#define FAILURE_MESSAGE "the commit of the statement has failed"
-#define STATE_KEY "Symbol.for('picket.iterators')"
+#define STATE_KEY "Symbol.for('picket.commits')"
 
-// From Node.js 22 on, the calls of V8 that follow the reset in an iterator's return() clear a
-// pending exception. This script wraps that method, once in each thread. Neither script throws.
-static const char wrap_iterators_script[] =
+// Wraps the two methods of better-sqlite3 that drop the result, once for each addon in a thread. An
+// exception from the hook would not do: from Node.js 22 on, the calls of V8 that follow the reset
+// in an iterator's return() clear it. The addon's percent-encoded path precedes this script, whose
+// result says whether that addon has those methods. No script throws.
+static const char wrap_addon_script[] =
     "try {"
+    "  const { _cache } = process.getBuiltinModule?.('module') ?? process.mainModule.constructor;"
+    "  const { Statement, StatementIterator } = _cache[decodeURIComponent(path)].exports;"
     "  if (!globalThis[" STATE_KEY "]) {"
-    "    const state = { hasFailed: false };"
-    "    Object.defineProperty(globalThis, " STATE_KEY ", { value: state });"
-    "    const modules = process.getBuiltinModule('module')._cache;"
-    "    for (const path of Object.keys(modules).filter((key) => "
-    "key.endsWith('better_sqlite3.node'))) {"
-    "      const prototype = modules[path].exports.StatementIterator.prototype;"
-    "      const original = prototype.return;"
-    "      prototype.return = function (...values) {"
-    "        state.hasFailed = false;"
-    "        const result = original.apply(this, values);"
-    "        if (state.hasFailed) {"
-    "          throw Object.assign(new Error('EIO, " FAILURE_MESSAGE
-    "'), { errno: 5, code: 'EIO' });"
-    "        }"
-    "        return result;"
-    "      };"
-    "    }"
+    "    Object.defineProperty(globalThis, " STATE_KEY ", { value: { wrappers: new WeakSet() } });"
     "  }"
-    "} catch {}";
+    "  const state = globalThis[" STATE_KEY "];"
+    "  [[Statement, 'get'], [StatementIterator, 'return']].every(([{ prototype }, name]) => {"
+    "    const original = prototype[name];"
+    "    if (typeof original !== 'function') return false;"
+    "    if (state.wrappers.has(prototype)) return true;"
+    "    const value = function (...values) {"
+    "      state.hasFailed = false;"
+    "      const result = original.apply(this, values);"
+    "      if (!state.hasFailed) return result;"
+    "      state.hasFailed = false;"
+    "      throw Object.assign(new Error('EIO, " DROPPED_COMMIT_MESSAGE
+    "'), { errno: 5, code: 'EIO' });"
+    "    };"
+    "    Object.defineProperty(prototype, name, { value });"
+    "    return state.wrappers.add(prototype);"
+    "  });"
+    "} catch { false; }";
 static const char record_failure_script[] =
     "try { globalThis[" STATE_KEY "].hasFailed = true; } catch {}";
 
@@ -73,11 +80,13 @@ static void *get_isolate(void) {
                : NULL;
 }
 
-// The caller must be within a method of the connector, which has a handle scope.
-static void run_script(void *isolate, const char *text) {
+// The caller must be within a method of the connector, which has a handle scope. Returns whether
+// the result of the script is truthy.
+static bool run_script(void *isolate, const char *text) {
     if (!FIND_HOST_SYMBOL(GET_CONTEXT) || !FIND_HOST_SYMBOL(CREATE_STRING) ||
-        !FIND_HOST_SYMBOL(COMPILE_SCRIPT) || !FIND_HOST_SYMBOL(RUN_SCRIPT)) {
-        return;
+        !FIND_HOST_SYMBOL(COMPILE_SCRIPT) || !FIND_HOST_SYMBOL(RUN_SCRIPT) ||
+        !FIND_HOST_SYMBOL(CONVERT_TO_BOOLEAN)) {
+        return false;
     }
     void *context = CALL_HOST(void *, GET_CONTEXT, (void *))(isolate);
     void *source = context == NULL
@@ -87,16 +96,35 @@ static void run_script(void *isolate, const char *text) {
     void *script = source == NULL ? NULL
                                   : CALL_HOST(void *, COMPILE_SCRIPT,
                                               (void *, void *, void *))(context, source, NULL);
-    if (script != NULL) {
-        CALL_HOST(void *, RUN_SCRIPT, (void *, void *))(script, context);
+    void *result =
+        script == NULL ? NULL : CALL_HOST(void *, RUN_SCRIPT, (void *, void *))(script, context);
+    return result != NULL && CALL_HOST(bool, CONVERT_TO_BOOLEAN, (void *, void *))(result, isolate);
+}
+
+// Runs wrap_addon_script for the shared object that contains address.
+static bool wrap_addon(void *isolate, const void *address) {
+    Dl_info location;
+    char *script = NULL;
+    size_t size;
+    FILE *stream = dladdr(address, &location) != 0 ? open_memstream(&script, &size) : NULL;
+    if (stream == NULL) {
+        return false;
     }
+    fputs("{ const path = '", stream);
+    for (const char *byte = location.dli_fname; *byte != '\0'; byte++) {
+        fprintf(stream, "%%%02x", (unsigned char)*byte);
+    }
+    fprintf(stream, "'; %s }", wrap_addon_script);
+    bool is_wrapped = fclose(stream) == 0 && run_script(isolate, script);
+    free(script);
+    return is_wrapped;
 }
 
 // V8 throws it when the connector's method returns, instead of passing on that method's result.
 static void throw_error(void *isolate) {
     void *error =
         CALL_HOST(void *, CREATE_ERROR, (void *, int, const char *, const char *, const char *))(
-            isolate, EIO, NULL, FAILURE_MESSAGE, NULL);
+            isolate, EIO, NULL, DROPPED_COMMIT_MESSAGE, NULL);
     CALL_HOST(void *, THROW_EXCEPTION, (void *, void *))(isolate, error);
 }
 
@@ -110,15 +138,23 @@ static bool is_failed_commit(sqlite3 *connection, const abi_function *slots, int
            picket_find_caller(slots[slot_index]) != NULL && picket_has_database(connection, slots);
 }
 
-// The methods other than Statement.get and an iterator's early end report the error.
-static void handle_addon_rollback(void *connection) {
-    if (!is_failed_commit(connection, picket_find_copy(__builtin_return_address(0)), SLOT_reset)) {
-        return;
-    }
-    if (picket_has_named_caller("17StatementIterator")) {
+// A connector reports the error of a statement that it has run to its end.
+static bool is_failed_commit_after_row(sqlite3 *connection, const abi_function *slots) {
+    return is_failed_commit(connection, slots, SLOT_reset) &&
+           picket_has_pending_write(connection, slots, picket_has_unread_row);
+}
+
+static void handle_wrapped_addon_rollback(void *connection) {
+    if (is_failed_commit_after_row(connection, picket_find_copy(__builtin_return_address(0)))) {
         run_script(get_isolate(), record_failure_script);
-        throw_error(get_isolate());
-    } else if (picket_has_named_caller("9Statement6JS_get")) {
+    }
+}
+
+// Is for an addon of another connector, or one that a bundler has loaded with process.dlopen. The
+// run() of better-sqlite3 reports the error, and exports its name before version 13.
+static void handle_addon_rollback(void *connection) {
+    if (is_failed_commit_after_row(connection, picket_find_copy(__builtin_return_address(0))) &&
+        !picket_has_named_caller("9Statement6JS_run")) {
         throw_error(get_isolate());
     }
 }
@@ -146,24 +182,38 @@ static void handle_builtin_rollback(void *connection) {
     }
 }
 
-static void set_rollback_hook(sqlite3 *connection, const abi_function *slots,
-                              void (*hook)(void *)) {
-    ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(connection, hook,
-                                                                                connection);
+// Outside a transaction, a write beside the unfinished iterator of another write would succeed
+// without its commit, and the program may never end that iterator. The interrupt rolls both back:
+// after a refusal alone, the end of a loop would commit the first write without the loop's own.
+// SQLite keeps the connection interrupted until the iterator has ended.
+static int refuse_deferred_write(unsigned event, void *connection, void *statement, void *text) {
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    if (!sqlite.stmt_readonly(statement) && sqlite.get_autocommit(connection) &&
+        sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE && text == sqlite.sql(statement) &&
+        picket_has_pending_write(connection, slots, picket_has_unread_row) &&
+        picket_has_writable_database(connection, slots)) {
+        fputs("picket: a write beside the unfinished iterator of another write has rolled both "
+              "back, expected a transaction or the end of that iterator\n",
+              stderr);
+        sqlite.interrupt(connection);
+    }
+    return 0;
 }
 
+// An addon contains its copy of SQLite, unless it was built to link one.
 void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots) {
     void *isolate = get_isolate();
-    if (isolate != NULL) {
-        set_rollback_hook(connection, slots, handle_addon_rollback);
-        run_script(isolate, wrap_iterators_script);
+    if (isolate == NULL) {
+        return;
     }
-}
-
-void picket_watch_builtin_connection(sqlite3 *connection, const abi_function *slots) {
-    void *isolate = get_isolate();
-    if (isolate != NULL && picket_has_named_caller(BUILTIN_NAMESPACE)) {
-        set_rollback_hook(connection, slots, handle_builtin_rollback);
+    void (*hook)(void *) = handle_addon_rollback;
+    if (wrap_addon(isolate, slots) || wrap_addon(isolate, picket_find_external_caller(slots))) {
+        hook = handle_wrapped_addon_rollback;
+    } else if (picket_has_named_caller(BUILTIN_NAMESPACE)) {
+        hook = handle_builtin_rollback;
         run_script(isolate, replace_dispose_script);
     }
+    picket_set_rollback_hook(connection, slots, hook);
+    picket_set_trace_callback(connection, slots, ABI_TRACE_STMT, refuse_deferred_write);
 }

@@ -6,11 +6,8 @@
 
 #pragma GCC visibility push(hidden)
 
-// Makes the failed commits of connection throw. slots must be those of better-sqlite3.
+// Makes the failed commits of connection throw, if this thread is within a method of a connector.
 void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots);
-
-// Does the same if this thread is within a method of node:sqlite.
-void picket_watch_builtin_connection(sqlite3 *connection, const abi_function *slots);
 
 #pragma GCC visibility pop
 

@@ -39,6 +39,7 @@ static _Atomic ptrdiff_t blob_connection_offset;
 
 DEFINE_WRAPPER(open_blob, FAST_KEYWORDS) {
     picket_watch_connection(self);
+    picket_announce_python_statement(self, NULL);
     void *blob = CALL_ORIGINAL(open_blob, FAST_KEYWORDS);
     if (blob != NULL && blob_connection_offset == 0) {
         blob_connection_offset = picket_find_field(blob, self);
@@ -69,9 +70,6 @@ DEFINE_WRAPPER(exit_blob, FAST) {
 
 // Connections
 
-static const char unreported_failure_message[] =
-    "the commit of a blob or a cursor that was not closed has failed";
-
 // Returns false with an exception. A thread that holds the lock completes its own commit.
 static bool complete_earlier_commit(void *connection) {
     python_call outer_call;
@@ -90,7 +88,7 @@ static void *check_earlier_commits(void *result, void *connection) {
     }
     bool has_failed =
         result != NULL && picket_take_unreported_failure(picket_get_handle(connection));
-    return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
+    return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, UNREPORTED_FAILURE_MESSAGE);
 }
 
 static const char cleared_error_message[] =
@@ -130,7 +128,11 @@ static void *commit_and_verify(abi_function original, void *connection, void **v
     if (needs_lock) {
         result = picket_end_write(connection, result, NULL, outer_call);
     }
-    return check_earlier_commits(result, connection);
+    result = check_earlier_commits(result, connection);
+    return result != NULL && picket_has_uncommitted_blob(connection)
+               ? picket_check_commit(result, ABI_BUSY,
+                                     "cannot commit: a writable blob of this connection is open")
+               : result;
 }
 
 DEFINE_WRAPPER(commit_connection, NOARGS) {
@@ -158,8 +160,24 @@ DEFINE_WRAPPER(close_connection, NOARGS) {
         restore_exception(exception);
         return NULL;
     }
-    return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, unreported_failure_message);
+    return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, UNREPORTED_FAILURE_MESSAGE);
 }
+
+// The setters of these attributes can commit, and succeed without a transaction.
+#define DEFINE_SETTER_WRAPPER(name)                                                                \
+    static attribute_setter *_Atomic original_##name;                                              \
+    static int name(void *self, void *value, void *closure) {                                      \
+        return check_setter(original_##name(self, value, closure), self);                          \
+    }
+
+static int check_setter(int status, void *connection) {
+    void *result = picket_check_hidden_rollback(status == 0 ? get_none() : NULL, connection);
+    release_object(result);
+    return result == NULL ? -1 : 0;
+}
+
+DEFINE_SETTER_WRAPPER(set_isolation_level)
+DEFINE_SETTER_WRAPPER(set_autocommit)
 
 // Fetches
 
@@ -319,7 +337,7 @@ static void *lock_and_execute_script(abi_function original, void *cursor, void *
                                      bool has_tuple) {
     void *connection = picket_get_cursor_connection(cursor);
     python_call outer_call;
-    void *result = picket_begin_write(connection, true, &outer_call)
+    void *result = picket_begin_statement(connection, NULL, &outer_call)
                        ? execute_script_and_verify(original, cursor, values, has_tuple)
                        : NULL;
     return picket_check_hidden_rollback(picket_end_write(connection, result, NULL, outer_call),
@@ -356,12 +374,24 @@ static bool wrap_method(const char *class_name, const char *name, int flags, abi
 #define WRAP_METHOD(class_name, name, flags, wrapper)                                              \
     wrap_method(class_name, name, flags, (abi_function)wrapper, &original_##wrapper)
 
+static void wrap_setter(const char *name, attribute_setter *wrapper,
+                        attribute_setter *_Atomic *original) {
+    attribute_definition *attribute = picket_find_connection_attribute(name);
+    attribute_setter *expected = NULL;
+    if (attribute != NULL && attribute->set != NULL &&
+        atomic_compare_exchange_strong(original, &expected, attribute->set)) {
+        attribute->set = wrapper;
+    }
+}
+
 static _Atomic bool is_wrapping_pending, is_wrapped;
 
 static int wrap_methods(void *unused) {
     if (picket_find_cursor_layout() &&
         WRAP_METHOD("Connection", "close", METH_NOARGS, close_connection)) {
         picket_find_last_row_id_field();
+        wrap_setter("isolation_level", set_isolation_level, &original_set_isolation_level);
+        wrap_setter("autocommit", set_autocommit, &original_set_autocommit);
         WRAP_METHOD("Connection", "commit", METH_NOARGS, commit_connection);
         WRAP_METHOD("Connection", "__exit__", METH_FASTCALL, exit_connection);
         WRAP_METHOD("Connection", "blobopen", METH_FASTCALL | METH_KEYWORDS, open_blob);

@@ -38,8 +38,7 @@ static bool names_pragma_table(const char *sql) {
            strcasestr(sql, "pragma_optimize") != NULL;
 }
 
-// Returns "" if sql is not a string.
-static const char *get_text(void *sql) {
+const char *picket_get_text(void *sql) {
     const char *text = CALL_HOST(const char *, "PyUnicode_AsUTF8", (void *))(sql);
     if (text == NULL) {
         clear_exception();
@@ -48,12 +47,14 @@ static const char *get_text(void *sql) {
 }
 
 bool picket_is_plain_query(void *sql) {
-    const char *text = get_text(sql);
+    const char *text = picket_get_text(sql);
     return strncasecmp(find_first_keyword(text), "SELECT", strlen("SELECT")) == 0 &&
            !names_pragma_table(text);
 }
 
-bool picket_is_empty_statement(void *sql) { return *find_first_keyword(get_text(sql)) == '\0'; }
+bool picket_is_empty_statement(void *sql) {
+    return *find_first_keyword(picket_get_text(sql)) == '\0';
+}
 
 static bool can_defer_commit(void *cursor) {
     bool is_write;

@@ -15,6 +15,9 @@ typedef struct {
 // Until this is called with methods, or if they are NULL, no cursor is finished or reset.
 void picket_set_cursor_methods(const cursor_methods *methods);
 
+// Returns "" if sql is not a string.
+const char *picket_get_text(void *sql);
+
 // Reports whether the string sql is a SELECT that cannot defer a commit.
 bool picket_is_plain_query(void *sql);
 

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include "caller.h"
+#include "connection.h"
 #include "connector.h"
 #include "failure.h"
 #include "python_lock.h"
@@ -338,7 +339,9 @@ static void handle_rollback(void *handle) {
 
 // Inspections
 
-static int watch_handle(sqlite3 *handle) {
+typedef int inspection(sqlite3 *handle, const void *argument);
+
+static int watch_handle(sqlite3 *handle, const void *unused) {
     if (!picket_has_database(handle, module_slots)) {
         return CONNECTION_UNWATCHED;
     }
@@ -353,8 +356,8 @@ static int watch_handle(sqlite3 *handle) {
                : CONNECTION_AUTOCOMMIT;
 }
 
-static int is_deferred_without_blob(sqlite3 *handle) {
-    return watch_handle(handle) == CONNECTION_COMMIT_DEFERRED &&
+static int is_deferred_without_blob(sqlite3 *handle, const void *unused) {
+    return watch_handle(handle, NULL) == CONNECTION_COMMIT_DEFERRED &&
            !has_pending_write(handle, is_blob);
 }
 
@@ -364,8 +367,8 @@ static int execute_sql(sqlite3 *handle, const char *sql) {
 }
 
 // After a rollback, the close of a blob would succeed without its writes.
-static int roll_back_handle(sqlite3 *handle) {
-    if (!is_deferred_without_blob(handle)) {
+static int roll_back_handle(sqlite3 *handle, const void *unused) {
+    if (!is_deferred_without_blob(handle, NULL)) {
         return ABI_OK;
     }
     if (current_call.has_earlier_write) { // handle_rollback ignores an explicit ROLLBACK.
@@ -382,10 +385,11 @@ typedef enum {
 
 enum { RESULT_NOT_IDLE = -1 };
 
-// Returns inspect(handle), which runs under the handle's mutex, or 0 if connection is closed. This
-// and picket_begin_close each add to one set before they read the other, so they exclude each
+// Returns the result of inspect, which runs under the handle's mutex, or 0 if connection is closed.
+// This and picket_begin_close each add to one set before they read the other, so they exclude each
 // other.
-static int inspect_connection(void *connection, int (*inspect)(sqlite3 *), inspection_mode mode) {
+static int inspect_connection(void *connection, inspection *inspect, const void *argument,
+                              inspection_mode mode) {
     if (picket_get_handle(connection) == NULL || !add_address(&inspected_connections, connection)) {
         return 0;
     }
@@ -404,7 +408,7 @@ static int inspect_connection(void *connection, int (*inspect)(sqlite3 *), inspe
                 CALL_SQLITE(void, mutex_enter, (void *))(mutex);
             }
         }
-        result = is_locked ? inspect(handle) : RESULT_NOT_IDLE;
+        result = is_locked ? inspect(handle, argument) : RESULT_NOT_IDLE;
         if (is_locked && mutex != NULL) {
             CALL_SQLITE(void, mutex_leave, (void *))(mutex);
         }
@@ -417,18 +421,27 @@ static int inspect_connection(void *connection, int (*inspect)(sqlite3 *), inspe
 }
 
 connection_state picket_watch_connection(void *connection) {
-    return inspect_connection(connection, watch_handle, INSPECT_WITH_GIL);
+    return inspect_connection(connection, watch_handle, NULL, INSPECT_WITH_GIL);
 }
 
 bool picket_is_connection_idle(void *connection) {
-    return inspect_connection(connection, watch_handle, INSPECT_IF_IDLE) != RESULT_NOT_IDLE;
+    return inspect_connection(connection, watch_handle, NULL, INSPECT_IF_IDLE) != RESULT_NOT_IDLE;
+}
+
+static int has_uncommitted_blob(sqlite3 *handle, const void *unused) {
+    return is_autocommit(handle) && picket_has_uncommitted_write(handle, module_slots) &&
+           has_pending_write(handle, is_blob);
+}
+
+bool picket_has_uncommitted_blob(void *connection) {
+    return inspect_connection(connection, has_uncommitted_blob, NULL, INSPECT_WITH_GIL);
 }
 
 int picket_roll_back_deferred_commit(void *connection) {
-    return inspect_connection(connection, roll_back_handle, INSPECT_WITHOUT_GIL);
+    return inspect_connection(connection, roll_back_handle, NULL, INSPECT_WITHOUT_GIL);
 }
 
-static int end_transaction(sqlite3 *handle) {
+static int end_transaction(sqlite3 *handle, const void *unused) {
     return is_autocommit(handle) ? ABI_OK : execute_sql(handle, "ROLLBACK");
 }
 
@@ -438,8 +451,32 @@ bool picket_take_hidden_rollback(void *connection) {
         return false;
     }
     // After Python's implicit BEGIN, in_transaction would claim that the transaction is intact.
-    inspect_connection(connection, end_transaction, INSPECT_WITHOUT_GIL);
+    inspect_connection(connection, end_transaction, NULL, INSPECT_WITHOUT_GIL);
     return true;
+}
+
+typedef struct {
+    const char *sql;
+    bool requires_rollback;
+} announcement;
+
+static int announce_statement(sqlite3 *handle, const void *argument) {
+    const announcement *next = argument;
+    const abi_function *slots = module_slots;
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    picket_announce_statement(&sqlite, handle, next->sql, next->requires_rollback);
+    return ABI_OK;
+}
+
+void picket_announce_python_statement(void *connection, const char *sql) {
+    if (picket_failed_transaction_count == 0 || picket_get_handle(connection) == NULL) {
+        return;
+    }
+    void *autocommit = get_attribute(connection, "autocommit"); // Python 3.12 has added it.
+    clear_exception();
+    announcement next = {sql, autocommit == FIND_HOST_SYMBOL("_Py_FalseStruct")};
+    release_object(autocommit);
+    inspect_connection(connection, announce_statement, &next, INSPECT_WITHOUT_GIL);
 }
 
 // Calls
@@ -459,7 +496,7 @@ python_call picket_begin_call(sqlite3 *handle) {
 
 void picket_record_earlier_write(void *connection) {
     current_call.has_earlier_write =
-        inspect_connection(connection, is_deferred_without_blob, INSPECT_WITH_GIL);
+        inspect_connection(connection, is_deferred_without_blob, NULL, INSPECT_WITH_GIL);
 }
 
 sqlite3 *picket_get_call_handle(void) { return current_call.handle; }

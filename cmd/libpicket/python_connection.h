@@ -65,6 +65,9 @@ connection_state picket_watch_connection(void *connection);
 // Reports whether connection is closed, or no other thread is within SQLite on it.
 bool picket_is_connection_idle(void *connection);
 
+// Reports whether an open blob defers the commit of a Picket database in autocommit mode.
+bool picket_has_uncommitted_blob(void *connection);
+
 // Rolls back a deferred commit, unless a blob is open. Returns ABI_BUSY if it has, ABI_IOERR if
 // that has failed, and otherwise ABI_OK.
 int picket_roll_back_deferred_commit(void *connection);
@@ -72,6 +75,10 @@ int picket_roll_back_deferred_commit(void *connection);
 // Reports, once, whether picket_notify_hidden_rollback has named connection. It then also rolls
 // back a transaction that has begun since.
 bool picket_take_hidden_rollback(void *connection);
+
+// Calls picket_announce_statement. With autocommit=False, Python begins a transaction only in
+// commit() and rollback(), so a write before one of those would commit alone.
+void picket_announce_python_statement(void *connection, const char *sql);
 
 // These enclose Connection.close, which frees the handle without the GIL.
 sqlite3 *picket_begin_close(void *connection);

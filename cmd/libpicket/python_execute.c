@@ -38,6 +38,24 @@ bool picket_begin_write(void *connection, bool should_wait, python_call *outer_c
     return is_locked;
 }
 
+static bool check_unreported_failure(void *connection) {
+    if (picket_take_unreported_failure(picket_get_handle(connection))) {
+        picket_raise_sqlite_error(ABI_IOERR, UNREPORTED_FAILURE_MESSAGE);
+        return false;
+    }
+    return true;
+}
+
+bool picket_begin_statement(void *connection, const char *sql, python_call *outer_call) {
+    if (!picket_begin_write(connection, true, outer_call)) {
+        return false;
+    }
+    picket_announce_python_statement(connection, sql);
+    // Within a transaction the statement may be its ROLLBACK, and commit() follows otherwise.
+    return picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION ||
+           check_unreported_failure(connection);
+}
+
 void *picket_end_write(void *connection, void *result, void *cursor, python_call outer_call) {
     if (!picket_complete_commit(connection, cursor)) {
         release_object(result);
@@ -152,7 +170,7 @@ void *picket_execute_statement(fast_method *original, void *connection, void *se
         return picket_check_hidden_rollback(original(self, values, count), connection);
     }
     python_call outer_call;
-    void *result = picket_begin_write(connection, true, &outer_call)
+    void *result = picket_begin_statement(connection, picket_get_text(values[0]), &outer_call)
                        ? execute_and_verify(original, connection, self, values, count)
                        : NULL;
     return end_execute(connection, self, result, outer_call);
@@ -237,7 +255,7 @@ void *picket_execute_many(fast_method *original, void *connection, void *self, v
     void *parameters = wrap_parameters(state), *result = NULL;
     if (parameters != NULL) {
         python_call outer_call;
-        if (picket_begin_write(connection, true, &outer_call)) {
+        if (picket_begin_statement(connection, picket_get_text(values[0]), &outer_call)) {
             result = original(self, (void *[]){values[0], parameters}, count);
         }
         void *none = FIND_HOST_SYMBOL("_Py_NoneStruct");

@@ -8,6 +8,8 @@
 
 #include "python_connection.h"
 
+#define UNREPORTED_FAILURE_MESSAGE "the commit of a blob or a cursor that was not closed has failed"
+
 typedef void *fast_method(void *self, void **values, ptrdiff_t count);
 
 #pragma GCC visibility push(hidden)
@@ -25,6 +27,10 @@ void *picket_check_hidden_rollback(void *result, void *connection);
 // Locks connection, and begins to record its failed commits. Returns false with an exception.
 // picket_end_write follows in either case.
 bool picket_begin_write(void *connection, bool should_wait, python_call *outer_call);
+
+// Is picket_begin_write for a method that runs sql, which is NULL for a script. It also raises
+// the failed commit of a dropped blob.
+bool picket_begin_statement(void *connection, const char *sql, python_call *outer_call);
 
 // Returns result, or NULL with an exception if the call's commit has failed. cursor is the call's
 // own, or NULL.

@@ -4,7 +4,7 @@
 #include <stdint.h>
 #include <string.h>
 
-enum { PY_TP_METHODS = 64, PY_TP_MEMBERS = 72 };
+enum { PY_TP_METHODS = 64, PY_TP_MEMBERS = 72, PY_TP_GETSET = 73 };
 
 typedef struct {
     int code;
@@ -116,6 +116,15 @@ member_definition *picket_find_cursor_member(const char *name) {
         }
     }
     return NULL;
+}
+
+attribute_definition *picket_find_connection_attribute(const char *name) {
+    attribute_definition *attribute =
+        get_class_table("Connection", PY_TP_GETSET, GETSET_FIELD_INDEX);
+    while (attribute != NULL && attribute->name != NULL && strcmp(attribute->name, name) != 0) {
+        attribute++;
+    }
+    return attribute != NULL && attribute->name != NULL ? attribute : NULL;
 }
 
 // Takes the reference to value. Returns false with an exception.

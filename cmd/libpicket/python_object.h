@@ -10,8 +10,8 @@
 
 enum { METH_VARARGS = 0x1, METH_KEYWORDS = 0x2, METH_NOARGS = 0x4, METH_O = 0x8 };
 enum { METH_FASTCALL = 0x80 };
-// The indexes of tp_iternext, tp_methods and tp_members after a type's object header.
-enum { ITERNEXT_FIELD_INDEX = 26, METHODS_FIELD_INDEX = 27, MEMBERS_FIELD_INDEX = 28 };
+// The indexes of tp_iternext, tp_methods, tp_members and tp_getset after a type's object header.
+enum { ITERNEXT_FIELD_INDEX = 26, METHODS_FIELD_INDEX, MEMBERS_FIELD_INDEX, GETSET_FIELD_INDEX };
 
 typedef struct { // PyMethodDef
     const char *name;
@@ -27,6 +27,16 @@ typedef struct { // PyMemberDef
     int flags;
     const char *documentation;
 } member_definition;
+
+typedef int attribute_setter(void *object, void *value, void *closure);
+
+typedef struct { // PyGetSetDef
+    const char *name;
+    abi_function get;
+    attribute_setter *set;
+    const char *documentation;
+    void *closure;
+} attribute_definition;
 
 // object may be NULL.
 static inline void release_object(void *object) { CALL_HOST(void, "Py_DecRef", (void *))(object); }
@@ -92,6 +102,7 @@ void *picket_get_sqlite_class(const char *name);
 // Return a table of a class of the module, or NULL. The tables outlive their classes.
 method_definition *picket_get_methods(const char *class_name);
 member_definition *picket_find_cursor_member(const char *name);
+attribute_definition *picket_find_connection_attribute(const char *name);
 
 // Returns the address of a field of the type object class.
 void **picket_get_type_field(void *class, int field_index);

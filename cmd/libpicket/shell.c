@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/queue.h>
+#include <unistd.h>
 
 #include "caller.h"
 #include "connection.h"
@@ -137,6 +138,43 @@ static void check_reads_at_exit(int status, void *unused) {
     }
 }
 
+static bool has_bail_option(void) {
+    FILE *arguments = fopen("/proc/self/cmdline", "re");
+    char *argument = NULL;
+    size_t capacity = 0;
+    bool is_found = false;
+    while (arguments != NULL && !is_found && getdelim(&argument, &capacity, '\0', arguments) > 0) {
+        is_found = strcmp(argument, "-bail") == 0 || strcmp(argument, "--bail") == 0;
+    }
+    if (arguments != NULL) {
+        fclose(arguments);
+    }
+    free(argument);
+    return is_found;
+}
+
+static bool has_unchecked_failure;
+
+static void handle_failed_read(void) {
+    if (!has_reported_failure && has_bail_option()) {
+        exit_for_failed_read();
+    }
+    has_unchecked_failure = true;
+    (void)picket_take_failed_open(); // It clears error_line.
+}
+
+// The shell prints the error of a statement before it prepares the next one, and then obeys .bail,
+// whose setting is private. So a failure without a message is one that a dot-command has ignored.
+static void exit_if_read_failure_is_ignored(const abi_function *slots) {
+    if (has_unchecked_failure && picket_find_caller(slots[SLOT_step]) == NULL) {
+        has_unchecked_failure = false;
+        fflush(stderr);
+        if (error_line[0] == '\0' && !isatty(STDIN_FILENO)) {
+            exit_for_failed_read();
+        }
+    }
+}
+
 // It outlives its connection, for check_transactions_at_exit. The shell has one thread.
 typedef struct connection_record {
     sqlite3 *connection; // It is NULL after the close.
@@ -232,6 +270,7 @@ static void set_profile_callback(connection_record *record) {
 // and a WITHOUT ROWID table calls no update hook.
 static int authorize_action(void *record, int action, const char *first, const char *second,
                             const char *schema, const char *trigger) {
+    exit_if_read_failure_is_ignored(((connection_record *)record)->slots);
     set_profile_callback(record);
     return ABI_OK;
 }
@@ -254,6 +293,7 @@ void picket_watch_shell_commits(sqlite3 *connection, const abi_function *slots) 
             fputs("Error: picket: out of memory\n", stderr);
             exit(EXIT_FAILURE);
         }
+        picket_notify_read_failure = handle_failed_read;
         *record = (connection_record){.connection = connection, .slots = slots};
         record->is_in_transaction = is_in_transaction(record);
         SLIST_INSERT_HEAD(&records, record, link);

@@ -78,7 +78,6 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 				require.Equal(t, "EIO", code, method)
 			}
 		}
-		knownbug.ExpectFailure(t, "an abandoned iterator delays the commit of a later write", findHiddenFailure(t, codes["laterWrite"]))
 	})
 	t.Run("APSW", func(t *testing.T) {
 		codes := runScript(t, requirePythonWithAPSW(t), "apsw_commits.py")

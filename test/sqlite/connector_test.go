@@ -128,11 +128,7 @@ func TestPythonReportsRollbackOfNestedStatement(t *testing.T) {
 	runForEach(t, journalModes, func(t *testing.T, mode string) {
 		command := cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/hidden_rollback.py"), extensionPath, mode)
 		command.Env = append(command.Env, "PICKET_LOG=off")
-		var violation error
-		if output := runCommand(t, command); strings.Contains(output, "0 rows, expected 1") {
-			violation = errors.New(output)
-		}
-		knownbug.ExpectFailure(t, "a call of a Python connection", violation)
+		runCommand(t, command)
 	})
 }
 

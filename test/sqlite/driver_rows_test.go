@@ -16,7 +16,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 const insertReturningRows = "INSERT INTO item(value) VALUES ('first'), ('second') RETURNING id, value"
@@ -258,11 +257,8 @@ func TestWriteAfterFailedReleaseInExtension(t *testing.T) {
 		"SAVEPOINT batch", insertItem, insertItems("entry", 1, 1))
 	_, err := client.Execute("RELEASE batch")
 	require.ErrorContains(t, err, "disk I/O error")
-	var violation error
-	if _, err := client.Execute(insertItem); err == nil && openConnection(t, cluster, "orders?mode=ro").executeStatements(countItems) != "1" {
-		violation = errors.New("a write has succeeded without its commit")
-	}
-	knownbug.ExpectFailure(t, "a failed RELEASE leaves a transaction open", violation)
+	client.MustExecute(insertItem)
+	openConnection(t, cluster, "orders?mode=ro").expectOutput(countItems, "1")
 }
 
 // SQLite undoes only the statement that exceeds max_page_count, if that has a statement journal. In SQLite 3.39 it needs a constraint for that.

@@ -1,14 +1,11 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-// The in-memory database inherits the VFS of its connection, so SQLite's lookup of a shared cache finds it by name.
+// The in-memory database inherits the VFS of its connection, so a lookup of a shared cache by the bare name would find it.
 func TestAttachWithNameOfSharedMemoryDatabase(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -16,9 +13,7 @@ func TestAttachWithNameOfSharedMemoryDatabase(t *testing.T) {
 	first, second := openConnection(t, cluster, "first"), openLocalMain(t)
 	first.executeStatements("ATTACH 'file:"+name+"?mode=memory&cache=shared' AS other", createOtherItems)
 	second.executeStatements(fmt.Sprintf("ATTACH 'file:%s?vfs=picket&cache=shared&config=%s' AS other", name, cluster.ClientConfigPath))
-	var violation error
-	if second.executeStatements("SELECT count(*) FROM other.sqlite_schema") != "0" {
-		violation = errors.New("a Picket URI has attached an in-memory database")
-	}
-	knownbug.ExpectFailure(t, "ATTACH with cache=shared and the name of a shared in-memory database", violation)
+	second.expectOutput("SELECT count(*) FROM other.sqlite_schema", "0")
+	second.executeStatements(createOtherItems, insertItems("entry", 1, 1))
+	openConnection(t, cluster, name+"?mode=ro").expectOutput("SELECT count(*) FROM entry", "1")
 }

@@ -1,7 +1,6 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestShellReportsFailedReads(t *testing.T) {
@@ -30,25 +28,22 @@ func TestShellReportsFailedReads(t *testing.T) {
 			output, err := shell.Output()
 			return string(output), err
 		}
-		var violation error
 		for _, command := range []string{".clone copy.db", ".sha3sum", ".tables"} {
-			expectedOutput, err := runShell(0, command, "-bail")
-			require.NoError(t, err, command)
-			for requestNumber := 1; ; requestNumber++ {
-				output, err := runShell(requestNumber, command, "-bail")
-				if err == nil {
-					require.Equal(t, expectedOutput, output, "%s, request %d", command, requestNumber)
-					require.Greater(t, requestNumber, 1, command)
-					break
-				}
-				require.Less(t, requestNumber, 100, command)
-				if strings.HasSuffix("\n"+output, "\n1\n") {
-					require.NotContains(t, command, ".clone", "the script has continued after request %d", requestNumber)
-					violation = errors.New("the script has continued after " + command)
+			for option, input := range map[string]string{"-bail": command + "\n.print continued", "-batch": ".bail on\n" + command + "\nSELECT 'continued';"} {
+				expectedOutput, err := runShell(0, input, option)
+				require.NoError(t, err, input)
+				for requestNumber := 1; ; requestNumber++ {
+					output, err := runShell(requestNumber, input, option)
+					if err == nil {
+						require.Equal(t, expectedOutput, output, "%q, request %d", input, requestNumber)
+						require.Greater(t, requestNumber, 1, input)
+						break
+					}
+					require.Less(t, requestNumber, 100, input)
+					require.NotContains(t, output, "continued", "%q, request %d", input, requestNumber)
 				}
 			}
 		}
-		knownbug.ExpectFailure(t, "-bail does not stop after a dot-command that ignores a failed read", violation)
 
 		output, err := runShell(1, countItems+";\n"+countItems+";")
 		require.Error(t, err)

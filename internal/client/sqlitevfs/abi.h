@@ -50,6 +50,8 @@ enum {
     ABI_OPEN_MAIN_JOURNAL = 0x800,
     ABI_OPEN_TEMP_JOURNAL = 0x1000,
     ABI_OPEN_SUPER_JOURNAL = 0x4000,
+    ABI_OPEN_SHAREDCACHE = 0x20000,
+    ABI_OPEN_PRIVATECACHE = 0x40000,
     ABI_OPEN_WAL = 0x80000,
 
     ABI_ACCESS_EXISTS = 0,
@@ -84,6 +86,8 @@ enum {
     ABI_SHM_EXCLUSIVE = 8,
     ABI_SHM_NLOCK = 8,
 
+    ABI_TRACE_STMT = 1,
+    ABI_TRACE_PROFILE = 2,
     ABI_TXN_NONE = 0,
     ABI_TXN_WRITE = 2,
     ABI_UTF8 = 1,
@@ -91,6 +95,7 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
+    SLOT_close = 16,
     SLOT_column_name = 30,
     SLOT_data_count = 48,
     SLOT_db_handle = 49,
@@ -118,6 +123,7 @@ enum {
     SLOT_mutex_enter = 131,
     SLOT_mutex_leave = 133,
     SLOT_mutex_try = 134,
+    SLOT_open_v2 = 135,
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
     SLOT_db_config = 163,
@@ -137,6 +143,8 @@ enum {
     SLOT_uri_parameter = 189,
     SLOT_auto_extension = 192,
     SLOT_load_extension = 196,
+    SLOT_trace_v2 = 214,
+    SLOT_expanded_sql = 215,
     SLOT_uri_key = 245,
     SLOT_filename_journal = 247,
     SLOT_database_file_object = 251,
@@ -155,6 +163,7 @@ typedef struct abi_vfs abi_vfs;
 typedef long long abi_int64;
 typedef void (*abi_function)(void);
 typedef int (*abi_row_callback)(void *user_data, int column_count, char **values, char **names);
+typedef int (*abi_trace_callback)(unsigned event, void *context, void *subject, void *detail);
 
 struct abi_file {
     const abi_io_methods *pMethods;
@@ -235,6 +244,11 @@ struct abi_vfs {
     X(void, interrupt, (sqlite3 *))                                                                \
     X(int, stmt_readonly, (sqlite3_stmt *))                                                        \
     X(int, db_config, (sqlite3 *, int, ...))                                                       \
+    X(int, get_autocommit, (sqlite3 *))                                                            \
+    X(int, trace_v2, (sqlite3 *, unsigned, abi_trace_callback, void *))                            \
+    X(char *, expanded_sql, (sqlite3_stmt *))                                                      \
+    X(int, open_v2, (const char *, sqlite3 **, int, const char *))                                 \
+    X(int, close, (sqlite3 *))                                                                     \
     X(const char *, db_name, (sqlite3 *, int))
 
 #define ABI_DECLARE_FIELD(result, name, parameters) result(*name) parameters;

@@ -7,6 +7,7 @@
 #include "register.h"
 
 _Atomic unsigned long picket_failure_count;
+void (*_Atomic picket_notify_read_failure)(void);
 
 // The process's most recent error, if that concerns the agent. A thread owns what it swaps out.
 static char *agent_error;
@@ -78,13 +79,16 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
     if (request.code == ABI_OK && call->memory != NULL) {
         *call->memory = request.memory;
     }
-    if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ &&
-        is_needed_for_read(call)) {
-        picket_failure_count++;
-    }
     if (vfs != NULL && request.log_size > 0) {
         (call->channel != NULL ? picket_report_agent_error
                                : report_error)(vfs, request.code, request.log, request.log_size);
+    }
+    if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ &&
+        is_needed_for_read(call)) {
+        picket_failure_count++;
+        if (picket_notify_read_failure != NULL) {
+            picket_notify_read_failure();
+        }
     }
     return request.code;
 }

@@ -17,6 +17,7 @@ bool picket_is_database(const abi_file *file) { return file != NULL && file->pMe
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
     if (picket_is_forked(file->vfs)) {
+        picket_forget_failed_transaction(file);
         return ABI_IOERR;
     }
     file->is_exclusive = file->is_mode_suspended = file->needs_schema_reset = false;
@@ -25,7 +26,9 @@ static int close_database(abi_file *base) {
     for (picket_key_kind kind = 0; kind < KEY_KIND_COUNT; kind++) {
         picket_set_file_key(file, kind, 0);
     }
-    return picket_detach_file(file);
+    int code = picket_detach_file(file);
+    picket_forget_failed_transaction(file);
+    return code;
 }
 
 // Is for the calls by which SQLite starts a transaction in a rollback mode. The host can make them

@@ -12,6 +12,9 @@
 // SQLITE_IOERR. It excludes writes, checkpoints and closes, which can fail after a commit.
 extern _Atomic unsigned long picket_failure_count;
 
+// Is called, unless it is NULL, after each such failure has been logged.
+extern void (*_Atomic picket_notify_read_failure)(void);
+
 // Reports, once, whether database has just answered SQLITE_SCHEMA to make SQLite repeat a
 // statement.
 bool picket_take_restart(abi_file *database);
@@ -19,6 +22,19 @@ bool picket_take_restart(abi_file *database);
 // Is called, unless it is NULL, when the failed first use of an R*Tree rolls back a write
 // transaction of connection. If the statement does not then access that table, it succeeds.
 extern void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *connection);
+
+// The number of connections that have not ended a transaction with a failure.
+extern _Atomic int picket_failed_transaction_count;
+
+// The connectors of this host assume that a transaction lasts until their ROLLBACK, so every write
+// before that is refused.
+extern bool picket_host_requires_rollback;
+
+// Precedes a connector's own check for an open transaction. sql is its next statement, or NULL if
+// that is unknown. requires_rollback replaces picket_host_requires_rollback for connection, whose
+// mutex the caller holds.
+void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, const char *sql,
+                               bool requires_rollback);
 
 #pragma GCC visibility pop
 

@@ -12,6 +12,7 @@
 #include "default_methods.h"
 #include "open.h"
 #include "pager.h"
+#include "trace_hook.h"
 
 #pragma GCC visibility push(hidden)
 
@@ -50,6 +51,22 @@ typedef struct picket_index_entry {
     picket_key_kind kind;
     uint64_t key; // It is 0 while the entry is not in the index.
 } picket_index_entry;
+
+// A transaction that has had a failure, and that the program has not ended.
+typedef struct {
+    enum {
+        FAILURE_NONE,
+        FAILURE_IN_TRANSACTION, // SQLite may have rolled back.
+        FAILURE_IN_RELEASE,     // In the commit of an outermost RELEASE.
+        FAILURE_ROLLED_BACK,
+        FAILURE_CONTINUED, // A later statement has assumed that the transaction is still open.
+    } state;
+    sqlite3 *connection;
+    picket_trace_hook hook;
+    bool is_savepoint_transaction;
+    bool requires_rollback; // The connector does not notice a rollback by SQLite.
+    bool is_in_own_statement;
+} picket_failed_transaction;
 
 // One connection's main database file.
 typedef struct picket_file {
@@ -93,6 +110,7 @@ typedef struct picket_file {
     void *queue;                     // See queue.c.
     int queue_capacity;
     picket_write_filter written;
+    picket_failed_transaction failed_transaction;
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;
@@ -247,6 +265,12 @@ void picket_end_writing(picket_file *file);
 // counters.c
 int picket_await_prepared_counters(picket_file *file);
 int picket_await_counter(picket_file *file, const char *name);
+
+// failed_transaction.c
+void picket_record_transaction_failure(picket_file *file);
+int picket_record_lock_result(picket_file *file, int code);
+int picket_check_failed_transaction(picket_file *file);
+void picket_forget_failed_transaction(picket_file *file);
 
 // file_index.c
 void picket_set_file_key(picket_file *file, picket_key_kind kind, uint64_t key);

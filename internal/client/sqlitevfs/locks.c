@@ -73,7 +73,8 @@ static int raise_level(picket_file *file, int level) {
         code = picket_await_prepared_counters(file);
     }
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
-        code = picket_guard_local_files(file);
+        code = picket_check_failed_transaction(file);
+        code = code == ABI_OK ? picket_guard_local_files(file) : code;
     }
     if (code != ABI_OK) {
         STORE(file->state->claims.level, file->requested_level = previous_level);
@@ -90,7 +91,8 @@ int picket_lock_database(abi_file *base, int level) {
     } else if (code == ABI_OK && picket_reclaim_exclusive_mode(file) && file->wal != NULL) {
         code = picket_restart_statement(file); // SQLite would stop locking the WAL index.
     }
-    return code == ABI_OK && level > file->requested_level ? raise_level(file, level) : code;
+    code = code == ABI_OK && level > file->requested_level ? raise_level(file, level) : code;
+    return picket_record_lock_result(file, code);
 }
 
 int picket_unlock_database(abi_file *base, int level) {

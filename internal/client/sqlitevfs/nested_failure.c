@@ -175,6 +175,9 @@ int picket_call_file(picket_file *file, picket_call *call) {
     int code = picket_call_engine(file->vfs, call), primary_code = code & 0xff;
     bool causes_rollback =
         (primary_code == ABI_IOERR && code != ABI_IOERR_SHORT_READ) || primary_code == ABI_FULL;
+    if (causes_rollback && file->connection != NULL) {
+        picket_record_transaction_failure(file);
+    }
     return causes_rollback && file->connection != NULL && may_be_nested(call)
                ? picket_convert_failure(file, call->operation, code)
                : code;

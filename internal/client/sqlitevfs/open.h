@@ -9,6 +9,7 @@
 // Starts the suffix that pathname.c adds to a name. No valid name contains it.
 enum { NAME_SUFFIX_SEPARATOR = '\t' };
 
+void picket_find_cache_lookup(const abi_routines *sqlite);
 int picket_resolve_name(abi_vfs *base, const char *name, int capacity, char *output)
     __attribute__((visibility("hidden")));
 

@@ -173,5 +173,9 @@ int picket_register_vfs(const abi_routines *routines) {
         .xGetSystemCall = get_system_call,
         .xNextSystemCall = get_next_system_call,
     };
-    return routines->vfs_register(&vfs->base, false);
+    int code = routines->vfs_register(&vfs->base, false);
+    if (code == ABI_OK) {
+        picket_find_cache_lookup(routines);
+    }
+    return code;
 }

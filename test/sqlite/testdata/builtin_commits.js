@@ -33,10 +33,6 @@ const writers = {
     assert.throws(() => database.exec("SAVEPOINT batch"), { errcode: 5 });
     return iterator.return();
   },
-  laterWrite: (database) => {
-    startWrite(database.prepare(INSERT));
-    return database.prepare("DELETE FROM item WHERE id = 0").run();
-  },
 };
 const iterators = [];
 
@@ -80,3 +76,23 @@ for (const method of Object.keys(writers)) {
   assert.strictEqual(writeOnce("accepted", method), 0, method);
   console.log(method, writeOnce("refused", method));
 }
+
+// The commit of the later write would wait for the end of the iterator.
+const database = new DatabaseSync("file:accepted?vfs=picket");
+const countItems = () => database.prepare("SELECT count(*) AS count FROM item").get().count;
+const insertInLoop = () => {
+  for (const row of database.prepare("DELETE FROM item RETURNING id").iterate()) {
+    database.prepare("INSERT INTO item(value) VALUES (?)").run(row.id);
+    break;
+  }
+};
+const oldCount = countItems();
+assert.throws(insertInLoop, { errcode: 9 });
+assert.strictEqual(countItems(), oldCount);
+database.exec("BEGIN");
+insertInLoop();
+database.exec("COMMIT");
+assert.strictEqual(countItems(), 1);
+startWrite(database.prepare(INSERT));
+assert.throws(() => database.exec("DELETE FROM item WHERE id = 0"), { errcode: 9 });
+database.close();

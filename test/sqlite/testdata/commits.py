@@ -60,9 +60,13 @@ def drop_blob(connection: sqlite3.Connection) -> None:
 def write_beside_blob(connection: sqlite3.Connection) -> None:
     blob = connection.blobopen("item", "value", 1)
     connection.execute(PLAIN_INSERT)
-    connection.commit()
     with suppress(sqlite3.Error):
         blob.close()
+
+
+def drop_blob_and_write(connection: sqlite3.Connection) -> None:
+    drop_blob(connection)
+    connection.execute("CREATE TEMP TABLE staging(id)")
 
 
 def drop_blob_and_commit(connection: sqlite3.Connection) -> None:
@@ -263,6 +267,7 @@ WRITES_BESIDE_CURSOR: list[Callable[[sqlite3.Connection], None]] = [
 def run_writes(name: str, expected_code: int) -> None:
     for write in [
         close_blob, leave_blob, drop_blob_and_commit, drop_blob_in_block, drop_blob_and_close, close_with_open_blob,
+        drop_blob_and_write,
         close_cursor, drop_cursor, reuse_cursor, execute_with_counts, fetch_all, execute_many, execute_many_with_counts,
         *WRITES_BESIDE_CURSOR, close_cursor_after_rollback, drop_cursor_after_rollback, reuse_cursor_after_rollback,
         write_after_conversion_error,
@@ -447,7 +452,8 @@ def check_enclosing_write_commits() -> None:
         writer.execute("INSERT INTO item(value) VALUES (insert_item())")
         with writer.blobopen("item", "value", 1):
             writer.execute(PLAIN_INSERT)
-            writer.commit()
+            code = get_result_code(sqlite3.Connection.commit, writer)
+            assert code == sqlite3.SQLITE_BUSY, f"a commit beside a blob gave result code {code}"
         writer.text_factory = lambda _: writer.execute(PLAIN_INSERT)
         writer.execute(PLAIN_INSERT + " RETURNING value")
         assert count_items(reader) == old_count + 5, f"5 inserts have stored {count_items(reader) - old_count} rows"

@@ -127,8 +127,5 @@ check_commits(query_missing_column, enable_autocommit)
 check_commits(lambda connection: connection.execute("SELECT 1 WHERE 1 OR (SELECT 1 FROM box)"), enable_autocommit)
 check_commits(lambda connection: connection.executemany("DELETE FROM box WHERE id = ?", []), enable_autocommit)
 check_later_local_commits()
-try:  # A known issue. The caller expects this output.
-    check_commits(lambda connection: connection("SELECT * FROM box"), enable_autocommit)
-except AssertionError as violation:
-    print(violation)
+check_commits(lambda connection: connection("SELECT * FROM box"), enable_autocommit)
 checker.close()

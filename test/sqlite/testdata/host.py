@@ -242,7 +242,7 @@ def request_shared_cache() -> None:
     live.close()
 
     in_memory = connect(uri + "&mode=memory")
-    expect_error(lambda: connect(uri), sqlite3.SQLITE_CANTOPEN)
+    assert connect(uri).execute("SELECT count(*) FROM item").fetchone() == (100,)
     in_memory.close()
 
 

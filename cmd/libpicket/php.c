@@ -1,0 +1,132 @@
+// In PHP 8.2, PDOStatement::fetchAll() takes a failed step for the end of the rows. It only records
+// the error, so this throws it when the method returns. PHP calls zend_execute_internal, its hook
+// for extensions, in place of each built-in method.
+#define _GNU_SOURCE
+#include "php.h"
+
+#include <pthread.h>
+#include <stdint.h>
+#include <string.h>
+
+#include "caller.h"
+#include "connector.h"
+#include "host.h"
+
+// These have the layout of PHP 8.
+typedef struct {
+    void *pointer;
+    uint32_t type_info, unused;
+} php_value; // zval
+
+typedef struct {
+    void *unused[4];
+    php_value this_value;
+} php_frame; // The start of zend_execute_data.
+
+typedef struct {
+    uint64_t unused[3];
+    char text[];
+} php_string; // zend_string
+
+enum { TYPE_STRING = 6, TYPE_ARRAY = 7 };
+enum { SQL_STATE_INDEX, DRIVER_CODE_INDEX, MESSAGE_INDEX, ERROR_INFO_SIZE }; // Of errorInfo().
+
+typedef void internal_executor(php_frame *frame, php_value *result);
+
+static internal_executor *next_executor;
+
+static bool has_type(const php_value *value, unsigned char type) {
+    return value != NULL && (unsigned char)value->type_info == type;
+}
+
+static void set_property(void *class, void *object, const char *name, php_value *value) {
+    CALL_HOST(void, "zend_update_property", (void *, void *, const char *, size_t, php_value *))
+    (class, object, name, strlen(name), value);
+}
+
+// error_info is the result of errorInfo(), which has a message only after an error of the driver.
+static void throw_recorded_error(php_value *error_info) {
+    php_value *items[ERROR_INFO_SIZE];
+    for (int index = 0; index < ERROR_INFO_SIZE; index++) {
+        items[index] = CALL_HOST(php_value *, "zend_hash_index_find",
+                                 (void *, uint64_t))(error_info->pointer, index);
+    }
+    if (!has_type(items[SQL_STATE_INDEX], TYPE_STRING) ||
+        !has_type(items[MESSAGE_INDEX], TYPE_STRING)) {
+        return;
+    }
+    void *class = CALL_HOST(void *, "php_pdo_get_exception", (void))();
+    void *exception =
+        CALL_HOST(void *, "zend_throw_exception_ex", (void *, int64_t, const char *, ...))(
+            class, 0, "SQLSTATE[%s]: General error: %d %s",
+            ((php_string *)items[SQL_STATE_INDEX]->pointer)->text,
+            (int)(intptr_t)items[DRIVER_CODE_INDEX]->pointer,
+            ((php_string *)items[MESSAGE_INDEX]->pointer)->text);
+    set_property(class, exception, "code", items[SQL_STATE_INDEX]);
+    set_property(class, exception, "errorInfo", error_info);
+}
+
+// PHP calls no method while an exception is pending, as in the versions that throw it themselves.
+static void check_statement(void *statement) {
+    static const char name[] = "errorinfo";
+    php_value error_info = {0};
+    CALL_HOST(void *, "zend_call_method",
+              (void *, void *, void *, const char *, size_t, php_value *, uint32_t, void *, void *))
+    (statement, NULL, NULL, name, strlen(name), &error_info, 0, NULL, NULL);
+    if (has_type(&error_info, TYPE_ARRAY)) {
+        throw_recorded_error(&error_info);
+    }
+    CALL_HOST(void, "zval_ptr_dtor", (php_value *))(&error_info);
+}
+
+static bool is_in_fetch_all(void) {
+    const char *name = CALL_HOST(const char *, "get_active_function_name", (void))();
+    return name != NULL && strcmp(name, "fetchAll") == 0 &&
+           strcmp(CALL_HOST(const char *, "get_active_class_name", (const char **))(NULL),
+                  "PDOStatement") == 0;
+}
+
+static void execute_and_check(php_frame *frame, php_value *result) {
+    next_executor(frame, result);
+    if (picket_swap_thread_flag(false) && is_in_fetch_all()) {
+        check_statement(frame->this_value.pointer);
+    }
+}
+
+// The thread's flag says that a statement of a Picket database has ended within a built-in method.
+static int record_statement_end(unsigned event, void *connection, void *statement, void *duration) {
+    if (picket_has_database(connection, picket_find_copy(__builtin_return_address(0)))) {
+        picket_swap_thread_flag(true);
+    }
+    return 0;
+}
+
+// PDO also ignores the commit of a statement with unread rows, as after fetchColumn(). At the end
+// of the script nothing can catch an exception, which would then unwind SQLite's frames.
+static void handle_rollback(void *connection) {
+    if (CALL_HOST(bool, "zend_is_executing", (void))() &&
+        picket_is_dropped_commit(connection, picket_find_copy(__builtin_return_address(0)))) {
+        void *class = CALL_HOST(void *, "php_pdo_get_exception", (void))();
+        CALL_HOST(void *, "zend_throw_exception", (void *, const char *, int64_t))
+        (class, DROPPED_COMMIT_MESSAGE, 0);
+    }
+}
+
+static void install_executor(void) {
+    internal_executor **executor = FIND_HOST_SYMBOL("zend_execute_internal");
+    next_executor = *executor != NULL ? *executor : FIND_HOST_SYMBOL("execute_internal");
+    *executor = execute_and_check;
+}
+
+// PHP 8 has added zend_call_known_function, and changed the parameters of the others.
+bool picket_is_php_host(void) {
+    return FIND_HOST_SYMBOL("zend_call_known_function") != NULL &&
+           FIND_HOST_SYMBOL("php_pdo_get_exception") != NULL;
+}
+
+void picket_watch_php_connection(sqlite3 *connection, const abi_function *slots) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    pthread_once(&once, install_executor);
+    picket_set_rollback_hook(connection, slots, handle_rollback);
+    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, record_statement_end);
+}

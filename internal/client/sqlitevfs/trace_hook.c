@@ -1,0 +1,68 @@
+// A connection has one trace callback, and SQLite has no getter for it. So the installation finds
+// the fields that sqlite3_trace_v2 changes, and takes their previous values from a copy.
+#include "trace_hook.h"
+
+#include <string.h>
+
+enum { SEARCH_SIZE = 448 }; // The fields end before offset 300, and the structure after 700.
+
+// The private flags of sqlite3_trace and sqlite3_profile, and a mask that no statement sees.
+enum { LEGACY_TRACE_FLAG = 0x40, LEGACY_PROFILE_FLAG = 0x80, PROBE_MASK = 0x2e };
+
+bool picket_install_trace_hook(picket_trace_hook *hook, const abi_routines *sqlite,
+                               sqlite3 *connection, picket_trace_target target) {
+    *hook = (picket_trace_hook){.sqlite = sqlite, .own_target = target};
+    unsigned char *fields = (unsigned char *)connection, original[SEARCH_SIZE], probed[SEARCH_SIZE];
+    memcpy(original, fields, SEARCH_SIZE);
+    if (sqlite->trace_v2 == NULL ||
+        sqlite->trace_v2(connection, PROBE_MASK, target.callback, target.context) != ABI_OK) {
+        return false;
+    }
+    memcpy(probed, fields, SEARCH_SIZE);
+    sqlite->trace_v2(connection, ABI_TRACE_STMT, target.callback, target.context);
+    for (size_t offset = 1; offset + sizeof target <= SEARCH_SIZE; offset++) {
+        if (hook->mask == NULL && probed[offset] == PROBE_MASK &&
+            fields[offset] == ABI_TRACE_STMT) {
+            hook->mask = fields + offset;
+            hook->previous_mask = original[offset];
+        } else if (hook->mask != NULL && memcmp(fields + offset, &target, sizeof target) == 0) {
+            hook->target = (picket_trace_target *)(fields + offset);
+            memcpy(&hook->previous_target, original + offset, sizeof target);
+            *hook->mask |= hook->previous_mask & ~LEGACY_TRACE_FLAG;
+            return true;
+        }
+    }
+    sqlite->trace_v2(connection, 0, NULL, NULL);
+    return false;
+}
+
+bool picket_is_trace_hook_installed(const picket_trace_hook *hook) {
+    return hook->target != NULL && hook->target->callback == hook->own_target.callback &&
+           hook->target->context == hook->own_target.context;
+}
+
+void picket_remove_trace_hook(picket_trace_hook *hook) {
+    if (picket_is_trace_hook_installed(hook)) {
+        *hook->target = hook->previous_target;
+        *hook->mask =
+            (hook->previous_mask & ~LEGACY_PROFILE_FLAG) | (*hook->mask & LEGACY_PROFILE_FLAG);
+    }
+    hook->target = NULL;
+}
+
+void picket_forward_trace_event(const picket_trace_hook *hook, unsigned event, void *subject,
+                                void *detail) {
+    picket_trace_target target = hook->previous_target;
+    if (hook->previous_mask & event) {
+        target.callback(event, target.context, subject, detail);
+    } else if (event == ABI_TRACE_STMT && hook->previous_mask & LEGACY_TRACE_FLAG) {
+        const abi_routines *sqlite = hook->sqlite;
+        char *text = detail == sqlite->sql(subject) ? sqlite->expanded_sql(subject) : NULL;
+        ((void (*)(void *, const char *))(abi_function)target.callback)(
+            target.context, text != NULL ? text : detail);
+        sqlite->free(text);
+    }
+}
+
+// From SQLite 3.39 to 3.55, isTransactionSavepoint precedes mTrace.
+bool picket_has_savepoint_transaction(const picket_trace_hook *hook) { return hook->mask[-1] != 0; }

@@ -1,0 +1,36 @@
+# After one failed commit, pools stored halves of transactions
+
+A model that tested the connectors failed one commit of the documented HikariCP pool, and one of a Python connection with `autocommit=False`. From then on each statement committed alone, a rollback kept the first row, and each `commit()` threw although its rows were stored.
+
+## Cause
+
+SQLite rolls back after `SQLITE_IOERR`. Both connectors begin the next transaction only after a successful `COMMIT` or `ROLLBACK`, and both of those now failed. PHP 8.2 refused `beginTransaction()` forever for the same reason.
+A [failed `RELEASE`](bug-failed-release-leaves-transaction-open.md) is the reverse case: SQLite stays in a transaction that the program assumes to have ended.
+
+## Fix
+
+From such a failure until the program has ended its transaction, the VFS sees each statement, and applies [four rules](../docs/design/vfs.md#failed-transactions). `ROLLBACK` succeeds, and a program that has shown that it assumes the old transaction can write nothing.
+sqlite-jdbc and Python's `autocommit=False` always assume it. The extension recognizes the first by the JVM, and Python's wrappers read the attribute.
+sqlite-jdbc also assumes a transaction after its own `begin immediate;` has met a lock, so the VFS treats that as a rollback.
+
+Another model's prototype had a permanent trace callback, which cost time in each statement, and which Python's `set_trace_callback` displaced. The callback is now installed at the failure.
+SQLite has no getter for the application's callback, so `trace_hook.c` finds the fields that `sqlite3_trace_v2` changes, and forwards the events. It reads one private byte by its position, which says whether `SAVEPOINT` began the transaction.
+
+A Python connection's `connection(sql)` could [hide a rollback](bug-outage-splits-transaction.md) from the commit that `isolation_level = None` implies. The setters of that attribute and of `autocommit` now raise it. Their table also serves older subclasses, which a wrapper of `tp_call` would miss.
+
+## What remains
+
+After `BEGIN` and an error, a write of a program that ignores the error is identical to that of one which has checked `sqlite3_get_autocommit`. In other connectors it commits alone, as on a local file.
+The same holds after a failed `ROLLBACK TO` in a transaction that `SAVEPOINT` began, since its program may never run `ROLLBACK`.
+The prototype also had a strict variant, which refused one of nine correct retry sequences, and each autocommit write without a `ROLLBACK`.
+
+With `transaction_mode=IMMEDIATE`, sqlite-jdbc's `commit()` throws `SQLITE_BUSY` for its next `BEGIN` although the commit is stored, as on a local file.
+
+## Cost
+
+The callback runs `BEGIN` and `ROLLBACK`, which SQLite does not document as supported there. A healthy process reads one more counter for each write lock.
+A Java program that runs `BEGIN` as SQL must run `ROLLBACK` after a failure, before it writes in autocommit mode.
+
+## Tests
+
+`TestFailedTransactionStaysFailed` runs 20 sequences on SQLite 3.39, Debian's and the newest, also beside an application's trace callback, and shows the first open case. `TestRecipesStoreOnlyReportedCommits` runs HikariCP, Python and PHP. Both fail without the fix, as does `TestPythonReportsRollbackOfNestedStatement`.

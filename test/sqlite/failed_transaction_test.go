@@ -1,0 +1,89 @@
+package sqlite_test
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// failedTransactionCases has the calls of programs around one failure, as testdata/failed_transaction.c reads them, and the stored values.
+var failedTransactionCases = map[string]struct{ calls, stored string }{
+	"rollback after commit":        {"BEGIN;1;!COMMIT;ROLLBACK;BEGIN;2;COMMIT;-ROLLBACK", "2"},
+	"rollback after read":          {"BEGIN;1;!READ;ROLLBACK;2", "2"},
+	"rollback after read and read": {"BEGIN;1;!READ;READ;/* A comment. */ rollback transaction;2", "2"},
+	"rollback after write":         {"BEGIN;1;!READ;2;-ROLLBACK", "2"},
+	"checked rollback":             {"BEGIN;1;!READ;?ROLLBACK;2", "2"},
+	"begin without rollback":       {"BEGIN;1;!COMMIT;BEGIN IMMEDIATE;2;COMMIT", "2"},
+	"repeated commit":              {"BEGIN;1;!COMMIT;-COMMIT;2", "2"},
+	"savepoint after commit":       {"BEGIN;1;!COMMIT;SAVEPOINT a;2;RELEASE a", "2"},
+	"repeated savepoint":           {"SAVEPOINT a;1;!READ;-ROLLBACK TO a;-RELEASE a;SAVEPOINT a;2;RELEASE a", "2"},
+	"nested then commit":           {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TO a;SAVEPOINT b;-2;-BLOB;RELEASE b;-COMMIT;3", "3"},
+	"nested then rollback":         {"BEGIN;1;SAVEPOINT a;!READ;-RELEASE a;-2;?ROLLBACK;3", "3"},
+	"nested then begin":            {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TRANSACTION TO a;BEGIN;2;COMMIT", "2"},
+	"nested fails again":           {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TO a;!READ;-2;ROLLBACK;3", "3"},
+	"write after release":          {"SAVEPOINT a;1;!RELEASE a;-BLOB;2", "2"},
+	"repeated release":             {"SAVEPOINT a;1;!RELEASE a;-RELEASE a;2", "2"},
+	"rollback after release":       {"SAVEPOINT a;1;!RELEASE a;ROLLBACK;BEGIN;2;COMMIT", "2"},
+	"rollback to after release":    {"SAVEPOINT a;1;!RELEASE a;ROLLBACK TO a;2;RELEASE a", "2"},
+	"savepoint after release":      {"SAVEPOINT a;1;!RELEASE a;SAVEPOINT a;2;RELEASE a", "2"},
+	"replaced callback":            {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TO a;UNTRACE;ROLLBACK;2", "2"},
+	"close":                        {"BEGIN;1;!READ", ""},
+}
+
+// buildOutageExtension returns an extension whose reads and commits fail, and store nothing, while the file $OUTAGE_PATH exists.
+func buildOutageExtension(t *testing.T) string {
+	t.Helper()
+	patches := []harness.Patch{transientFailurePatches[0]}
+	for path, function := range map[string]string{"internal/client/engine/database.go": "CheckLease", "internal/client/volume/transaction.go": "Commit"} {
+		directory := filepath.Dir(path)
+		patches = append(patches,
+			harness.Patch{Path: path, Function: function, Statement: "if hasOutage() { return quorum.ErrUnavailable }"},
+			harness.Patch{
+				Path:         filepath.Join(directory, "injected_outage.go"),
+				Declarations: "package " + filepath.Base(directory) + `; import "os"; func hasOutage() bool { _, err := os.Stat(os.Getenv("OUTAGE_PATH")); return err == nil }`,
+			})
+	}
+	return harness.BuildPatchedExtension(t, patches...)
+}
+
+// runWithOutages runs a program that starts and ends the outages of buildOutageExtension, and returns its output.
+func runWithOutages(t *testing.T, cluster *harness.Cluster, programPath string, arguments ...string) string {
+	t.Helper()
+	command := cluster.NewCommand(programPath, arguments...)
+	command.Env = append(command.Env, "PICKET_LOG=off", "SQLITE_USE_URI=1", "OUTAGE_PATH="+filepath.Join(t.TempDir(), "outage"))
+	return strings.TrimSpace(runCommand(t, command))
+}
+
+func TestFailedTransactionStaysFailed(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := buildOutageExtension(t)
+	programPath := compileC(t, getSourcePath("test/sqlite/testdata/failed_transaction.c"))
+	runCalls := func(t *testing.T, name, mode, setup, calls string) string {
+		t.Helper()
+		uri := fmt.Sprintf("file:%s?vfs=picket", url.PathEscape(name+mode+setup))
+		return runWithOutages(t, cluster, programPath, extensionPath, uri, mode, setup, calls)
+	}
+	runForEach(t, []string{"plain", "traced", "legacy", "attached"}, func(t *testing.T, setup string) {
+		for _, mode := range journalModes {
+			for name, test := range failedTransactionCases {
+				require.Equal(t, test.stored, runCalls(t, name, mode, setup, test.calls), "%s in mode %s", name, mode)
+			}
+		}
+	})
+	t.Run("ignored", func(t *testing.T) {
+		var violation error
+		if runCalls(t, "error", "delete", "plain", "BEGIN;1;!READ;2;-COMMIT") != "" {
+			violation = errors.New("the second write is stored alone")
+		}
+		knownbug.ExpectFailure(t, "a program that ignores an error continues in autocommit mode", violation)
+	})
+}

@@ -1,0 +1,76 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// requireInstalledPath returns path, that of a file which .ci/run installs.
+func requireInstalledPath(t *testing.T, path string) string {
+	t.Helper()
+	if !filepath.IsAbs(path) {
+		path = getSourcePath(path)
+	}
+	if _, err := os.Stat(path); err != nil {
+		harness.SkipUnlessCI(t, "the test needs a file that .ci/run installs: %v", err)
+	}
+	return path
+}
+
+// Each program opens its database as the manual shows, and checks the errors of its calls.
+// It commits three rows with the value "stored", and no other.
+func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	extensionPath := buildOutageExtension(t)
+	getScriptPath := func(name string) string { return getSourcePath("test/sqlite/testdata/" + name) }
+	type commandBuilder func(t *testing.T, uri string) []string
+	commands := map[string]commandBuilder{
+		"Java": func(t *testing.T, uri string) []string {
+			var jarPaths []string
+			for _, name := range []string{"HikariCP", "slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
+				jarPaths = append(jarPaths, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
+			}
+			return []string{harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-cp", strings.Join(jarPaths, ":"), getScriptPath("Outages.java"), extensionPath, uri + "&reacquire=1"}
+		},
+		"PHP": func(t *testing.T, uri string) []string {
+			return []string{harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), getScriptPath("outages.php"), uri}
+		},
+		"Ruby": func(t *testing.T, uri string) []string {
+			return []string{harness.RequireTool(t, "ruby"), getScriptPath("outages.rb"), extensionPath, uri}
+		},
+		"Python": func(t *testing.T, uri string) []string {
+			return []string{harness.RequirePython(t), getScriptPath("outages.py"), extensionPath, uri}
+		},
+		"Python3.15": func(t *testing.T, uri string) []string {
+			return []string{requireInstalledPath(t, "bin/python3.15/bin/python"), getScriptPath("outages.py"), extensionPath, uri}
+		},
+	}
+	for _, loader := range []string{"require", "dlopen"} {
+		commands["better-sqlite3-12-"+loader] = func(t *testing.T, uri string) []string {
+			modulePath := requireInstalledPath(t, "examples/node/node_modules/better-sqlite3")
+			return []string{harness.RequireTool(t, "node"), getScriptPath("outages.js"), extensionPath, uri, modulePath, modulePath + "/build/Release/better_sqlite3.node", loader}
+		}
+		commands["better-sqlite3-13-"+loader] = func(t *testing.T, uri string) []string {
+			modulePath := requireInstalledPath(t, "bin/better-sqlite3/node_modules/better-sqlite3")
+			addonPath := fmt.Sprintf("%s/prebuilds/linux-%s.node", modulePath, strings.Replace(runtime.GOARCH, "amd64", "x64", 1))
+			return []string{requireNodeWithSQLite(t), getScriptPath("outages.js"), extensionPath, uri, modulePath, addonPath, loader}
+		}
+	}
+	for name, buildCommand := range commands {
+		runForEach(t, []string{name + "-delete", name + "-wal"}, func(t *testing.T, database string) {
+			command := buildCommand(t, "file:"+database+"?vfs=picket")
+			creator := openConnection(t, cluster, database+"?_journal_mode="+strings.TrimPrefix(database, name+"-"))
+			creator.executeStatements(createItems)
+			creator.close()
+			runWithOutages(t, cluster, command[0], command[1:]...)
+			openConnection(t, cluster, database).expectOutput("SELECT group_concat(value) FROM item", "stored,stored,stored")
+		})
+	}
+}

@@ -1,0 +1,83 @@
+// Runs transactions on the pool of docs/applications.md around outages.
+// Usage: java Outages.java EXTENSION_PATH URI
+import com.zaxxer.hikari.HikariDataSource;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+
+public class Outages {
+    interface Call {
+        void run() throws Exception;
+    }
+
+    static void expectFailure(Call call) throws Exception {
+        try {
+            call.run();
+        } catch (SQLException expected) {
+            return;
+        }
+        throw new AssertionError("the call has succeeded, expected SQLException");
+    }
+
+    static void failInOutage(Call call) throws Exception {
+        Path outagePath = Files.createFile(Path.of(System.getenv("OUTAGE_PATH")));
+        expectFailure(call);
+        Files.delete(outagePath);
+    }
+
+    static void insertItem(Connection connection, String value) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            statement.executeUpdate("INSERT INTO item(value) VALUES ('" + value + "')");
+        }
+    }
+
+    // sqlite-jdbc has left autocommit mode before its BEGIN fails.
+    static void checkLockedBegin(String url) throws Exception {
+        url += "&transaction_mode=IMMEDIATE&busy_timeout=0";
+        try (var holder = DriverManager.getConnection(url); var connection = DriverManager.getConnection(url)) {
+            holder.setAutoCommit(false);
+            expectFailure(() -> connection.setAutoCommit(false));
+            holder.setAutoCommit(true);
+            expectFailure(() -> insertItem(connection, "refused"));
+            connection.rollback();
+            insertItem(connection, "rolled back");
+            connection.rollback();
+        }
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        try (var loader = DriverManager.getConnection("jdbc:sqlite::memory:?enable_load_extension=true")) {
+            loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
+        }
+        checkLockedBegin("jdbc:sqlite:" + arguments[1]);
+        try (var pool = new HikariDataSource()) {
+            pool.setJdbcUrl("jdbc:sqlite:" + arguments[1]);
+            pool.setMaximumPoolSize(1);
+            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                failInOutage(() -> statement.executeQuery("INSERT INTO item(value) VALUES ('failed') RETURNING id").close());
+            }
+            for (String recovery : new String[] {"rollback", "close", "write"}) {
+                try (var connection = pool.getConnection()) {
+                    connection.setAutoCommit(false);
+                    insertItem(connection, "failed");
+                    failInOutage(connection::commit);
+                    if (recovery.equals("rollback")) {
+                        connection.rollback();
+                    } else if (recovery.equals("write")) {
+                        expectFailure(() -> insertItem(connection, "refused"));
+                        expectFailure(connection::commit);
+                    }
+                }
+                try (var connection = pool.getConnection()) {
+                    connection.setAutoCommit(false);
+                    insertItem(connection, "rolled back");
+                    connection.rollback();
+                    insertItem(connection, "stored");
+                    connection.commit();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+// Runs the writes of better-sqlite3 around outages.
+// Usage: outages.js EXTENSION_PATH URI MODULE_PATH ADDON_PATH LOADER
+// The addon is loaded from a copy with another name, by the LOADER require or dlopen, as bundlers do.
+"use strict";
+
+const assert = require("node:assert");
+const fs = require("node:fs");
+const path = require("node:path");
+
+const [extensionPath, uri, modulePath, addonPath, loader] = process.argv.slice(2);
+const Database = require(modulePath);
+const copyPath = path.resolve("bundle's é.node");
+fs.copyFileSync(addonPath, copyPath);
+const addon = { exports: {} };
+if (loader === "dlopen") {
+  process.dlopen(addon, copyPath);
+}
+const options = { nativeBinding: loader === "dlopen" ? addon.exports : copyPath };
+new Database(":memory:", options).loadExtension(extensionPath).close();
+const database = new Database(uri, options);
+const insert = database.prepare("INSERT INTO item(value) VALUES (?) RETURNING id");
+
+function readFirstRow(value) {
+  const [row] = insert.iterate(value);
+  return row;
+}
+
+function failInOutage(write) {
+  fs.writeFileSync(process.env.OUTAGE_PATH, "");
+  assert.throws(() => write("failed"), { code: /^(EIO|SQLITE_IOERR)/ }, write.toString());
+  fs.unlinkSync(process.env.OUTAGE_PATH);
+}
+
+failInOutage((value) => insert.run(value));
+failInOutage((value) => insert.all(value));
+for (const write of [(value) => insert.get(value), readFirstRow, database.transaction((value) => insert.get(value))]) {
+  failInOutage(write);
+  assert.ok(write("stored").id);
+}
+database.close();

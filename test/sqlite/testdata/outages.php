@@ -1,0 +1,59 @@
+<?php
+// Runs writes and reads around outages, on the connection of docs/applications.md.
+// Usage: php -d sqlite3.extension_dir=DIRECTORY outages.php URI
+
+(new SQLite3(':memory:'))->loadExtension('libpicket.so');
+$database = new PDO("sqlite:$argv[1]");
+
+function expect_failure(int $expected_code, callable $call): void
+{
+    try {
+        $call();
+    } catch (PDOException $error) {
+        if ($error->getCode() === 'HY000' && $error->errorInfo[1] === $expected_code) {
+            return;
+        }
+        throw $error;
+    }
+    throw new Exception("the call has succeeded, expected result code $expected_code");
+}
+
+function fail_in_outage(callable $call): void
+{
+    touch(getenv('OUTAGE_PATH'));
+    expect_failure(10, $call);
+    unlink(getenv('OUTAGE_PATH'));
+}
+
+$insert = $database->prepare('INSERT INTO item(value) VALUES (?) RETURNING id');
+$insert->execute(['failed']);
+fail_in_outage(fn () => $insert->fetchAll());
+
+touch(getenv('OUTAGE_PATH'));
+try {
+    $database->query("INSERT INTO item(value) VALUES ('failed') RETURNING id")->fetchColumn();
+    throw new Exception('fetchColumn() has succeeded, expected PDOException');
+} catch (PDOException) {
+    unlink(getenv('OUTAGE_PATH'));
+}
+
+$database->exec('CREATE TABLE large AS SELECT 1 AS value UNION ALL SELECT zeroblob(20000)');
+$database->exec('PRAGMA shrink_memory; PRAGMA picket_drop_cache');
+$rows = $database->query('SELECT value FROM large');
+fail_in_outage(fn () => $rows->fetchAll());
+$rows = null;
+
+// The second row overflows. No call of the VFS fails.
+expect_failure(1, fn () => $database->query('SELECT abs(column1) FROM (VALUES (1), (-9223372036854775807 - 1))')->fetchAll());
+
+$database->beginTransaction();
+$database->exec("INSERT INTO item(value) VALUES ('failed')");
+fail_in_outage(fn () => $database->commit());
+if ($database->inTransaction()) {
+    $database->rollBack();
+}
+$database->beginTransaction();
+for ($index = 0; $index < 3; $index++) {
+    $database->query("INSERT INTO item(value) VALUES ('stored') RETURNING id")->fetchAll();
+}
+$database->commit();
