@@ -33,6 +33,8 @@ func startsWithKeyword(query, keyword string) bool {
 
 func startsWithRelease(query string) bool { return startsWithKeyword(query, releaseKeyword) }
 
+func startsWithRollback(query string) bool { return startsWithKeyword(query, "ROLLBACK") }
+
 func startsWithCommit(query string) bool {
 	return startsWithKeyword(query, "COMMIT") || startsWithKeyword(query, "END")
 }

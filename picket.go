@@ -158,6 +158,8 @@ type Conn struct {
 	checkedFailureCount uint64
 	// hasFailedTransaction lasts from the failure of an outermost RELEASE or of a batch to the end of the transaction that it leaves.
 	hasFailedTransaction bool
+	// expectsRollback lasts from the driver's rollback of that transaction to the next call, which may be the program's.
+	expectsRollback bool
 	// transaction is that of the open sql.Tx, or nil.
 	transaction *transaction
 	// streamedWrites has the open rows of writes that have started within a transaction.

@@ -11,7 +11,7 @@ import (
 
 // The driver keeps two invariants, so that no write succeeds in another transaction than its caller assumes:
 //
-//   - A call that fails leaves no transaction that it has begun.
+//   - A call that fails leaves no transaction that it has begun. A ROLLBACK directly after it still succeeds.
 //   - If an error has rolled back the transaction of an sql.Tx, its statements and its Commit fail.
 
 var errTransactionAborted = addResultCode(errors.New("picket: an earlier error has rolled back the transaction, expected Rollback"), int(sqlite3.ErrAbortRollback))
@@ -26,7 +26,7 @@ type transaction struct {
 
 // BeginTx implements driver.ConnBeginTx.
 func (c *Conn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
-	begun, err := runCall(c, func() (driver.Tx, error) {
+	begun, err := runCall(c, false, func() (driver.Tx, error) {
 		if err := c.endFailedTransaction(); err != nil {
 			return nil, err
 		}
@@ -63,12 +63,16 @@ func (t *transaction) Rollback() error {
 	return t.Tx.Rollback()
 }
 
-// runCall calls run, which executes the statements of one call of database/sql.
-func runCall[Result any](c *Conn, run func() (Result, error)) (result Result, err error) {
+// runCall calls run, which executes the statements of one call of database/sql. isRollback says that the first is a ROLLBACK.
+func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (result Result, err error) {
 	if c.transaction.isAborted() {
 		return result, errTransactionAborted
 	}
 	needsRollback := c.AutoCommit()
+	if isRollback && needsRollback && c.expectsRollback {
+		_, _ = c.Exec("BEGIN", nil) // After a failure, the ROLLBACK fails too.
+	}
+	c.expectsRollback = false
 	defer func() { // The pool also reuses the connection after the panic of a callback.
 		if needsRollback {
 			c.hasFailedTransaction = true
@@ -78,7 +82,7 @@ func runCall[Result any](c *Conn, run func() (Result, error)) (result Result, er
 	if result, err = run(); err != nil {
 		return result, err
 	}
-	needsRollback = false
+	needsRollback, c.expectsRollback = false, false
 	if c.transaction != nil {
 		c.transaction.isEndedByProgram = c.AutoCommit()
 	}
@@ -91,6 +95,7 @@ func (c *Conn) endFailedTransaction() error {
 		if _, err := c.Exec("ROLLBACK", nil); err != nil {
 			return fmt.Errorf("picket: roll back after a failed RELEASE or batch: %w", err)
 		}
+		c.expectsRollback = true
 	}
 	c.hasFailedTransaction = false
 	return nil

@@ -48,7 +48,7 @@ The VFS now [sees the next statement](bug-rolled-back-transaction-continues.md),
 
 ## Cost
 
-In Go, a `ROLLBACK` or `ROLLBACK TO` after that error now fails, because no transaction is active, and a repetition must start with its `SAVEPOINT`.
+In Go, a `ROLLBACK TO` after that error now fails, because no transaction is active, and a repetition must start with its `SAVEPOINT`.
 A query with a `RELEASE` bypasses the statement cache, and each query is searched for semicolons; neither was measured.
 
 ## Tests

@@ -19,6 +19,8 @@ That rule reads no error code, so it also covers an interrupt, `SQLITE_FULL` and
 
 If the context ends during a commit, `QueryRowContext` gives `ErrResultDiscarded`. A `COMMIT` or `RELEASE` in a query no longer runs under the context, whose error mattn/go-sqlite3 returned after the commit.
 
+The first version failed the program's own `ROLLBACK` after such a batch, as `TestPoolMatchesSerialReplay` showed. The driver now begins an empty transaction for it.
+
 Discarding each pooled connection with an open transaction was rejected again: programs with one connection run `BEGIN` through the pool.
 
 ## What remains
@@ -27,7 +29,7 @@ A context can end after the driver has returned, and before `Scan`. database/sql
 
 ## Cost
 
-On an `sql.Conn`, a `ROLLBACK` after a failed batch now finds no transaction, and a batch whose `COMMIT` got `SQLITE_BUSY` must be repeated whole.
+A batch whose `COMMIT` got `SQLITE_BUSY` must be repeated whole, also on an `sql.Conn`.
 `QueryRowContext` no longer delivers the row that it could sometimes read after the end of its context. Each statement of an `sql.Tx` makes two more calls of `sqlite3_get_autocommit`, which were not measured.
 
 ## Tests

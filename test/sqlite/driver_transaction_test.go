@@ -58,6 +58,17 @@ func TestPoolCommitsWritesAfterEachFailureOfABatch(t *testing.T) {
 	}
 }
 
+func TestRollbackSucceedsOnceAfterFailedBatch(t *testing.T) {
+	t.Parallel()
+	c := openConnection(t, startCluster(t), "orders")
+	c.executeStatements(createItems)
+	for _, method := range statementMethods {
+		c.expectError("BEGIN; INSERT INTO item VALUES (7, 'a'), (7, 'b')", sqlite3.ErrConstraint)
+		require.NoError(t, runStatement(c, method, "ROLLBACK"), method)
+		c.expectError("ROLLBACK", sqlite3.ErrError)
+	}
+}
+
 // The statements after the failure are those of a nested transaction of GORM.
 func TestAbortedTransactionAcceptsNoStatement(t *testing.T) {
 	t.Parallel()
