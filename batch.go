@@ -30,8 +30,8 @@ func (c *Conn) needsGuard(query string) bool {
 }
 
 // runLeadingStatements executes all statements of query but the last, which it returns with its arguments.
-// SQLite's parser finds their ends. The caller closes the result.
-func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments []driver.NamedValue) (*statement, []driver.NamedValue, error) {
+// SQLite's parser finds their ends. The caller closes the result. hasCommitted is set after each statement that may have committed.
+func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments []driver.NamedValue, hasCommitted *bool) (*statement, []driver.NamedValue, error) {
 	for start, offset := 0, 0; ; {
 		current, err := c.prepareStatement(ctx, query)
 		if err != nil {
@@ -52,9 +52,11 @@ func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments
 		if skipSeparators(tail) == "" {
 			return current, selected, nil
 		}
+		mayCommit := current.mayCommit()
 		if _, err := current.executeAndClose(ctx, selected); err != nil {
 			return nil, nil, err
 		}
+		*hasCommitted = *hasCommitted || mayCommit && c.AutoCommit()
 		start, offset, query = end, offset+len(query)-len(tail), strings.TrimSpace(tail)
 	}
 }

@@ -19,9 +19,14 @@ const interruptInterval = 10 * time.Millisecond
 // maxCallerCount exceeds the number of frames from isInQueryRow to a method of database/sql.
 const maxCallerCount = 48
 
-// ErrResultDiscarded is the error of QueryRowContext for a write that is committed, if its context has ended meanwhile.
-// database/sql returns no row after the end of a context.
+// finalReadTimeout bounds the first step of a read that follows the commit of its batch and the end of its context.
+const finalReadTimeout = time.Second
+
+// ErrResultDiscarded is the error of a query whose writes are committed, if its context has ended before it could
+// return a row. database/sql returns no row after the end of a context.
 var ErrResultDiscarded = errors.New("picket: the write is committed, but its context has ended before its row was read")
+
+var errBatchInterrupted = addResultCode(errors.New("picket: the context has ended after a part of the batch was committed"), int(sqlite3.ErrInterrupt))
 
 // QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
 func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Rows, error) {
@@ -38,22 +43,51 @@ func (c *Conn) queryBatch(ctx context.Context, query string, arguments []driver.
 			return c.SQLiteConn.QueryContext(ctx, query, arguments)
 		})
 	}
-	last, lastArguments, err := c.runLeadingStatements(ctx, query, arguments)
+	var hasCommitted bool
+	last, lastArguments, err := c.runLeadingStatements(ctx, query, arguments, &hasCommitted)
 	if err != nil {
-		return nil, err
+		return nil, replaceContextError(err, hasCommitted, errBatchInterrupted)
 	}
 	defer func() { // A callback can panic.
 		if rows == nil {
 			_ = last.Close()
 		}
 	}()
-	result, err := last.queryStatement(ctx, lastArguments)
+	var result driver.Rows
+	if hasCommitted && !last.mayCommit() && c.AutoCommit() {
+		result, err = last.queryAfterCommit(ctx, lastArguments)
+	} else {
+		result, err = last.queryStatement(ctx, lastArguments)
+	}
 	if err != nil {
-		return nil, err
+		return nil, replaceContextError(err, hasCommitted, errBatchInterrupted)
 	}
 	guarded := c.guardRows(result)
 	guarded.ownStatement = last
 	return guarded, nil
+}
+
+// replaceContextError returns replacement for the error of a context after a commit, which a caller would take for a rollback.
+func replaceContextError(err error, hasCommitted bool, replacement error) error {
+	if hasCommitted && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
+		return replacement
+	}
+	return err
+}
+
+// queryAfterCommit runs s, a read at the end of a batch whose writes are committed.
+func (s *statement) queryAfterCommit(ctx context.Context, arguments []driver.NamedValue) (driver.Rows, error) {
+	stepContext := ctx
+	if ctx.Err() != nil {
+		var cancel context.CancelFunc
+		stepContext, cancel = context.WithTimeout(context.Background(), finalReadTimeout)
+		defer cancel()
+	}
+	rows, err := s.queryStatement(stepContext, arguments)
+	if err != nil {
+		return nil, replaceContextError(err, true, ErrResultDiscarded)
+	}
+	return s.connection.checkResultDelivery(ctx, rows)
 }
 
 func (s *statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (driver.Rows, error) {

@@ -18,6 +18,8 @@ type statement struct {
 	isRollback bool
 }
 
+func (s *statement) mayCommit() bool { return s.isCommit || s.isRelease || !s.Readonly() }
+
 func (s *statement) Close() error {
 	s.connection.statements.Delete(s)
 	return s.SQLiteStmt.Close()
@@ -44,7 +46,7 @@ func (c *Conn) executeBatch(ctx context.Context, query string, arguments []drive
 	if !c.needsGuard(query) {
 		return c.SQLiteConn.ExecContext(ctx, query, arguments)
 	}
-	last, arguments, err := c.runLeadingStatements(ctx, query, arguments)
+	last, arguments, err := c.runLeadingStatements(ctx, query, arguments, new(bool))
 	if err != nil {
 		return nil, err
 	}

@@ -138,12 +138,21 @@ func TestQueryRowReportsCommitAfterContextEnds(t *testing.T) {
 	t.Parallel()
 	c := openConnection(t, startCluster(t), "orders")
 	c.executeStatements(createItems)
-	for _, query := range []string{insertReturningRows, "BEGIN;" + insertItem + "; COMMIT", "SAVEPOINT batch;" + insertItem + "; RELEASE batch"} {
+	cancelInCommit := func() context.Context {
 		ctx, cancel := context.WithCancel(t.Context())
 		configureConnection(c, func(raw *picket.Conn) { raw.RegisterCommitHook(func() int { cancel(); return 0 }) })
-		require.ErrorIs(t, c.QueryRowContext(ctx, query).Scan(), picket.ErrResultDiscarded, query)
+		return ctx
 	}
-	c.expectOutput(countItems, "4")
+	for _, query := range []string{
+		insertItem + " RETURNING id", "BEGIN;" + insertItem + "; COMMIT", "SAVEPOINT batch;" + insertItem + "; RELEASE batch", insertItem + "; SELECT last_insert_rowid()",
+	} {
+		require.ErrorIs(t, c.QueryRowContext(cancelInCommit(), query).Scan(), picket.ErrResultDiscarded, query)
+		rows, err := c.QueryContext(cancelInCommit(), query) //nolint:rowserrcheck // Its context has ended.
+		require.NoError(t, err, query)
+		require.NoError(t, rows.Close(), query) //nolint:sqlclosecheck // The next query needs the connection.
+	}
+	require.Equal(t, sqlite3.ErrInterrupt, getCode(c.QueryRowContext(cancelInCommit(), insertItem+";"+insertItem).Scan()))
+	c.expectOutput(countItems, "9")
 }
 
 // database/sql closes the rows after the driver has returned them.
