@@ -181,7 +181,10 @@ func (g *pendingGroups) checkFailure(fault commitFault) {
 	<-g.commits[0].finished
 	faults.faults.Delete(g.database)
 	validValues := []string{"0", "1"} // The record may still be in flight.
-	if sent, isSent := faults.faultedRecords.Load(g.database); isSent && sent.(*sentRecord).isAcknowledged.Load() {
+	switch sent, isSent := faults.faultedRecords.Load(g.database); {
+	case sqlclient.GetCode(g.commits[0].err) == sqlclient.CodeFull, isSent && fault == absentCommit: // The proxies refuse late copies too.
+		validValues = []string{"0"}
+	case isSent && sent.(*sentRecord).isAcknowledged.Load():
 		validValues = []string{"1"}
 	}
 	var storedValue string

@@ -141,12 +141,6 @@ func (s *server) serveWorker(socket *net.UnixConn) {
 		return
 	}
 	defer current.freeResources()
-	// A commit whose caller has timed out must end before that caller's next transaction.
-	for _, other := range s.listSessions() {
-		if other.processID == current.processID && other.isEnding() {
-			<-other.aborted
-		}
-	}
 	if s.addSession(current) { // Otherwise the worker tries the next agent.
 		defer s.removeSession(current)
 		current.serveRequests()
@@ -171,6 +165,7 @@ func (s *server) drainSessions() {
 	for _, current := range sessions {
 		current.cancel(nil)
 	}
+	engine.CancelDelayedWrites()
 	for _, current := range sessions {
 		<-current.released
 	}

@@ -24,6 +24,16 @@ func getPeer(socket *net.UnixConn) (peer *unix.Ucred, err error) {
 	return peer, cmp.Or(controlErr, err)
 }
 
+// isDisconnected asks the kernel, which knows of a worker's end before any other process does.
+func isDisconnected(socket *net.UnixConn) (isClosed bool) {
+	raw, err := socket.SyscallConn()
+	return err != nil || raw.Control(func(descriptor uintptr) {
+		events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
+		_, _ = unix.Poll(events, 0) // A signal fails it only if no event is ready.
+		isClosed = events[0].Revents != 0
+	}) != nil || isClosed
+}
+
 // receiveSessionRequest returns an error unless the worker may use this agent.
 func receiveSessionRequest(socket *net.UnixConn, directory string) (configPath string, processID int32, err error) {
 	packet := make([]byte, 2*unix.PathMax)

@@ -26,7 +26,7 @@ import (
 // and each file is aborted as soon as its running call has ended. A worker that still runs reopens its files in a new session.
 type session struct {
 	socket    *net.UnixConn
-	processID int32
+	processID int32 // For the log. It is 0 for a process of another PID namespace.
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	worker    *engine.Worker
@@ -39,8 +39,8 @@ type session struct {
 	channels atomic.Pointer[[]*channel]
 	// servers counts the goroutines of the channels.
 	servers sync.WaitGroup
-	// aborted is closed when no file remains, and released when no reference to a database does.
-	aborted, released chan struct{}
+	// released is closed when no file and no reference to a database remains.
+	released chan struct{}
 
 	// statusMutex guards status, the agent's own copy, which is SessionClosed before memory is unmapped.
 	statusMutex sync.Mutex
@@ -52,10 +52,10 @@ func createSession(socket *net.UnixConn, directory string) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{socket: socket, processID: processID, aborted: make(chan struct{}), released: make(chan struct{}), status: engineabi.SessionActive}
+	s := &session{socket: socket, processID: processID, released: make(chan struct{}), status: engineabi.SessionActive}
 	s.channels.Store(new([]*channel))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	if s.worker, err = engine.NewWorker(s.ctx, configPath); err != nil {
+	if s.worker, err = engine.NewWorker(s.ctx, s.isEnding, configPath); err != nil {
 		return nil, err
 	}
 	if s.cache, err = s.worker.GetCache(); err != nil {
@@ -97,11 +97,11 @@ func (s *session) lowerStatus(status uint32) {
 	}
 }
 
-// isEnding ends the session if the worker has changed its status.
+// isEnding ends the session if the worker has changed its status or closed its socket.
 func (s *session) isEnding() bool {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
-	if s.status != engineabi.SessionClosed && s.memory.State.Status.Load() != s.status {
+	if s.status != engineabi.SessionClosed && (s.memory.State.Status.Load() != s.status || isDisconnected(s.socket)) {
 		s.cancel(nil)
 	}
 	return s.ctx.Err() != nil
@@ -138,7 +138,6 @@ func (s *session) serveRequests() {
 	}
 	s.servers.Wait()
 	s.lowerStatus(engineabi.SessionClosed)
-	close(s.aborted)
 	s.worker.ReleaseDatabases()
 	_ = s.socket.CloseWrite() // A worker's exit waits for this, unless the worker has ended.
 	close(s.released)

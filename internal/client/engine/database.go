@@ -56,6 +56,8 @@ type Database struct {
 	tracksSchema atomic.Bool
 	// remoteWriter is the worker's file that has uncommitted writes, or nil.
 	remoteWriter atomic.Pointer[file]
+	// remoteCommits maps each remoteFile.commitEnded to its worker. The mutex of connections guards it.
+	remoteCommits map[chan struct{}]*Worker
 
 	*databaseMemory
 	connections connectionSet
@@ -69,7 +71,7 @@ type Database struct {
 
 func newDatabase(key databaseKey) *Database {
 	return &Database{
-		key: key, databaseMemory: createDatabaseMemory(), opened: make(chan struct{}),
+		key: key, databaseMemory: createDatabaseMemory(), opened: make(chan struct{}), remoteCommits: map[chan struct{}]*Worker{},
 		versions: pagestore.NewVersions(findSpillDirectory), pending: pagestore.NewPending(findSpillDirectory),
 	}
 }
@@ -111,6 +113,9 @@ func (d *Database) waitForOpen(ctx context.Context) (isUsable bool, err error) {
 	}
 	if d.openError != nil {
 		return false, nil
+	}
+	if err := d.awaitAbandonedCommits(ctx); err != nil {
+		return false, err
 	}
 	if err = d.SettleCommit(ctx); err == nil {
 		err = runWithContext(ctx, "the lease", d.CheckLease)

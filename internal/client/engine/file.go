@@ -16,14 +16,15 @@ import (
 
 var (
 	// errRecentOutage is not reported, so that the cause remains the last error.
-	errRecentOutage  = errors.New("the cluster was unavailable earlier in the transaction")
-	errPagerLayout   = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without ATTACH and without SQLITE_DEFAULT_LOCKING_MODE=1")
-	errJournalOff    = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
-	errTwoDatabases  = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
-	errAttachOrder   = errors.New("the commit would not be atomic, because the transaction has changed a spilled temporary or a memdb database that follows the Picket database: run ATTACH '' first, or that of the memdb database")
-	errStoredCommit  = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
-	errSavedSnapshot = errors.New("sqlite3_snapshot_open is declined: old pages are kept only for open transactions")
-	errUnlocked      = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
+	errRecentOutage    = errors.New("the cluster was unavailable earlier in the transaction")
+	errPagerLayout     = errors.New("this build of SQLite has an unknown Pager structure: use SQLite 3.39 to 3.55, or open the Picket database as main, without ATTACH and without SQLITE_DEFAULT_LOCKING_MODE=1")
+	errJournalOff      = errors.New("journal_mode=OFF is declined: a rollback would leave a partial transaction")
+	errTwoDatabases    = errors.New("a transaction cannot write to two Picket databases, or to a local file and another database, because its commit would not be atomic")
+	errAttachOrder     = errors.New("the commit would not be atomic, because the transaction has changed a spilled temporary or a memdb database that follows the Picket database: run ATTACH '' first, or that of the memdb database")
+	errStoredCommit    = errors.New("SQLite has rolled back after an error of another file, but the commit is stored")
+	errSavedSnapshot   = errors.New("sqlite3_snapshot_open is declined: old pages are kept only for open transactions")
+	errDiscardedWrites = errors.New("an earlier failure has discarded a part of the transaction, and nothing is committed")
+	errUnlocked        = errors.New("writing with nolock=1 is declined: the connections of a process must lock each other out")
 
 	errCallOrder      = fmt.Errorf("%w: SQLite or a VFS that wraps picket used an unknown call order", quorum.ErrFailed)
 	errUnstoredCommit = fmt.Errorf("%w: it completed a commit that is not stored", errCallOrder)
@@ -45,15 +46,16 @@ func getRefusal(mode engineabi.CommitMode) error {
 //
 // In the rollback modes, writes accumulate in a volume transaction. sqlitevfs/commit.c decides when that is committed.
 type file struct {
-	database    *Database
-	state       engineabi.FileState
-	transaction *volume.Transaction  // Nil unless there are uncommitted writes.
-	wal         *walHandle           // Nil in the rollback modes.
-	queue       []byte               // Call.Queue of the running call.
-	caller      *coroutine.Coroutine // Call.Coroutine of the running call.
-	queueError  error                // See applyQueue.
-	prefetcher  btree.Prefetcher
-	asyncFetch  volume.AsyncFetch
+	database     *Database
+	state        engineabi.FileState
+	transaction  *volume.Transaction  // Nil unless there are uncommitted writes.
+	wal          *walHandle           // Nil in the rollback modes.
+	queue        []byte               // Call.Queue of the running call.
+	caller       *coroutine.Coroutine // Call.Coroutine of the running call.
+	queueError   error                // See applyQueue.
+	appliedCount uint32               // The part of FileState.WriteCount that transaction or wal has.
+	prefetcher   btree.Prefetcher
+	asyncFetch   volume.AsyncFetch
 	// fetchedOffset is that of the page of the last Session.StartRead, until the prefetcher has seen it. Else it is 0.
 	fetchedOffset int64
 	waiter        lockWaiter
@@ -65,13 +67,12 @@ type file struct {
 	sharedState *engineabi.FileState
 	token       uint64
 	queueCopy   []byte
+	remoteFile
 	readState
 	// isCacheStale lasts until SQLite has read the change counter.
 	isCacheStale bool
 	// hasOutage lasts from a call that has waited for the cluster in vain to the end of its transaction. See endOutage.
 	hasOutage bool
-	// hasFailedCommit lasts from the connection's commit whose failure has started a generation to its next transaction.
-	hasFailedCommit bool
 
 	lastError error
 	// failure fails this connection alone, until it is closed.
@@ -146,7 +147,7 @@ func (f *file) read(data []byte, offset int64) (err error) {
 	default:
 		err = f.database.readLatest(data, offset)
 	}
-	if f.awaitVisibility(int64(len(data)), offset); err == nil {
+	if err = cmp.Or(f.awaitVisibility(int64(len(data)), offset), err); err == nil {
 		if f.recordPageRead(data, offset); offset == 0 {
 			f.replaceCookie(data)
 		}
@@ -203,6 +204,9 @@ func (f *file) writeTransaction(data []byte, offset int64) error {
 	if err == nil {
 		_, err = f.transaction.WriteAt(data, offset)
 	}
+	if err == nil {
+		f.appliedCount++
+	}
 	return err
 }
 
@@ -216,6 +220,9 @@ func (f *file) truncate(size int64) error {
 	}
 	if err == nil {
 		err = f.transaction.Truncate(size)
+	}
+	if err == nil {
+		f.appliedCount++
 	}
 	return f.discardOnError(err)
 }
@@ -234,6 +241,9 @@ func (f *file) beginTransaction() error {
 	if lock := f.database.locks.Writer.Load(); lock == 0 || lock/engineabi.HolderUnit != f.state.Holder {
 		return fmt.Errorf("connection %d writes, but the lock word is %d: repeat the transaction", f.state.Holder, lock)
 	}
+	if err := f.admitWriter(); err != nil {
+		return err
+	}
 	if err := f.awaitPendingCommits(false); err != nil {
 		return err
 	}
@@ -248,13 +258,25 @@ func (f *file) checkSynced() error {
 	return nil
 }
 
+// checkWriteCount precedes each commit, which would store storedCount writes. Whatever has discarded
+// an acknowledged write thus fails the transaction until its rollback.
+func (f *file) checkWriteCount(storedCount uint32) error {
+	if storedCount != f.state.WriteCount {
+		return fmt.Errorf("%w: it has %d writes, expected %d", errDiscardedWrites, storedCount, f.state.WriteCount)
+	}
+	return nil
+}
+
 // syncTransaction handles a call that precedes the second phase of a commit.
 func (f *file) syncTransaction(mode engineabi.CommitMode, sizeLimit int64) error {
 	if err := f.drainQueue(); err != nil {
 		return f.discardOnError(err)
 	}
-	if f.transaction == nil {
-		return f.checkSynced() // The close of the journal may have discarded the pages.
+	if f.transaction == nil { // The close of the journal may have discarded the pages.
+		if err := f.checkSynced(); err != nil || mode == engineabi.CommitDeferred {
+			return err
+		}
+		return f.commit()
 	}
 	f.state.HasUnsyncedPages = false
 	if err := getRefusal(mode); err != nil || mode == engineabi.CommitDeferred {
@@ -278,12 +300,20 @@ func (f *file) truncateFreedPages(sizeLimit int64) error {
 	}
 }
 
+// commit returns nil only if it has stored each write that the glue has acknowledged.
 func (f *file) commit() error {
-	if err := f.drainQueue(); err != nil || f.transaction == nil {
+	err := f.drainQueue()
+	if err == nil {
+		err = f.checkWriteCount(f.appliedCount)
+	}
+	if err != nil || f.transaction == nil {
+		return f.discardOnError(err)
+	}
+	if err := f.announceCommit(); err != nil {
 		return f.discardOnError(err)
 	}
 	transaction := f.transaction
-	f.transaction = nil
+	f.transaction, f.appliedCount = nil, 0
 	f.database.commitMutex.Lock()
 	defer f.database.commitMutex.Unlock()
 	if f.sharedState != nil {
@@ -292,6 +322,17 @@ func (f *file) commit() error {
 			transaction.Rollback()
 			return err
 		}
+	}
+	if err = f.commitLocked(transaction); err == nil {
+		f.state.WriteCount = 0
+	}
+	return err
+}
+
+// commitLocked is Database.commitLocked for a transaction of f alone, which the end of its session cancels.
+func (f *file) commitLocked(transaction *volume.Transaction) error {
+	if f.worker != nil {
+		transaction.SetContext(f.worker.ctx)
 	}
 	f.offerCoroutineLocked(transaction)
 	return f.database.commitLocked(transaction)
@@ -311,7 +352,7 @@ func (f *file) discardTransaction() {
 	f.dropQueue()
 	if f.transaction != nil {
 		f.transaction.Rollback()
-		f.transaction = nil
+		f.transaction, f.appliedCount = nil, 0
 	}
 }
 
@@ -325,7 +366,7 @@ func (f *file) endTransaction(keepsSharedLock bool) (err error) {
 	if f.wal != nil && !keepsSharedLock {
 		f.wal.hasRevokedSnapshot = false
 	}
-	f.state.HasUnsyncedPages = false
+	f.state.HasUnsyncedPages, f.state.WriteCount, f.appliedCount = false, 0, 0
 	f.endOutage(keepsSharedLock)
 	f.discardTransaction()
 	return err

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"math"
 	"slices"
 
@@ -30,7 +31,7 @@ func (f *file) tryGroupCommit(writes []queuedWrite, head engineabi.Snapshot) (is
 	if !hasValidSize || d.pending.CountVersions() >= maxPendingBlockCount || head.CommitNumber >= d.state.DurableNumber.Load()+engineabi.HeadCount-1 {
 		return false, nil
 	}
-	if err := f.checkLease(); err != nil {
+	if err := cmp.Or(f.admitWriter(), f.announceCommit(), f.checkLease()); err != nil {
 		return true, err
 	}
 	if isChanged, err := d.changesFirstPage(writes); isChanged || err != nil {
@@ -46,7 +47,7 @@ func (f *file) tryGroupCommit(writes []queuedWrite, head engineabi.Snapshot) (is
 	if f.releaseWriteLock(); isFirst {
 		d.sendGroup(group, head.CommitNumber)
 	}
-	return true, f.awaitGroup(group)
+	return true, f.awaitGroup(context.Background(), group) // The call must last until the commit is decided.
 }
 
 func (f *file) submitCommit(writes []queuedWrite, previousSize int64, head engineabi.Snapshot) (group *commitGroup, isFirst bool, err error) {
@@ -142,7 +143,14 @@ func (f *file) tryGroupQueue() (isGrouped bool, err error) {
 		return false, nil
 	}
 	head := engineabi.Snapshot{CommitNumber: f.database.state.CommitNumber.Load() + 1, Size: f.getSize()}
-	return f.tryGroupCommit(slices.Collect(f.listQueuedWrites), head)
+	writes := slices.Collect(f.listQueuedWrites)
+	if err := f.checkWriteCount(uint32(len(writes))); err != nil {
+		return true, err
+	}
+	if isGrouped, err = f.tryGroupCommit(writes, head); isGrouped && err == nil {
+		f.state.WriteCount = 0
+	}
+	return isGrouped, err
 }
 
 // tryGroupFrames is tryGroupCommit for a transaction in WAL mode that leaves a database of size bytes.
@@ -183,12 +191,15 @@ func (f *file) awaitPendingCommits(releasesLock bool) error {
 	if group != nil && releasesLock {
 		f.releaseWriteLock()
 	}
-	return f.awaitGroup(group)
+	return f.awaitGroup(f.getContext(), group)
 }
 
-func (f *file) awaitGroup(group *commitGroup) error {
-	err := group.waitForOutcome()
-	f.hasFailedCommit = f.hasFailedCommit || err != nil
+func (f *file) awaitGroup(ctx context.Context, group *commitGroup) error {
+	if err := group.waitForEnd(ctx); err != nil || group == nil {
+		return err
+	}
+	err := group.err
+	f.state.HasFailedCommit = f.state.HasFailedCommit || err != nil
 	return err
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -29,13 +30,12 @@ type commitGroup struct {
 	err      error
 }
 
-// waitForOutcome accepts a nil group.
-func (g *commitGroup) waitForOutcome() error {
+// waitForEnd accepts a nil group. It fails only if ctx ends first.
+func (g *commitGroup) waitForEnd(ctx context.Context) error {
 	if g == nil {
 		return nil
 	}
-	<-g.finished
-	return g.err
+	return waitForClose(ctx, g.finished)
 }
 
 func (d *Database) hasPendingCommits() bool {
@@ -92,7 +92,7 @@ func (f *file) addPendingCommit(head engineabi.Snapshot, blocks []pagestore.Bloc
 
 // sendGroup stores group, whose first commit has firstNumber, once the previous group has finished.
 func (d *Database) sendGroup(group *commitGroup, firstNumber uint64) {
-	_ = d.findGroup(firstNumber - 1).waitForOutcome() // A failure has finished this group too.
+	_ = d.findGroup(firstNumber - 1).waitForEnd(context.Background()) // A failure has finished this group too.
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
 	if d.sealGroup(group) {

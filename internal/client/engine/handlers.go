@@ -85,9 +85,12 @@ var handlers = [engineabi.OperationCount]handler{
 	engineabi.OpCheckFailure: handleFile(engineabi.SQLiteIOErr, func(f *file, _ Call) error { return f.getFailure() }),
 	engineabi.OpStartTransaction: handleFile(engineabi.SQLiteIOErrLock, func(f *file, c Call) error {
 		f.hasLocked = true
+		if err := f.awaitEarlierCommits(c.Argument&engineabi.StartAfterFailedCommit != 0); err != nil {
+			return err
+		}
 		f.database.awaitHandover()
 		err := f.startTransaction()
-		if canReopen := c.getFlag(); err != nil && canReopen && errors.Is(f.database.checkHandover(), quorum.ErrTakenOver) {
+		if canReopen := c.Argument&engineabi.StartMayReopen != 0; err != nil && canReopen && errors.Is(f.database.checkHandover(), quorum.ErrTakenOver) {
 			return errReopenNeeded
 		}
 		return err
@@ -161,7 +164,7 @@ func confirmRollbackCommit(f *file, _ Call) error {
 	if err := f.checkSynced(); err != nil {
 		return err
 	}
-	if f.transaction == nil && f.state.QueueSize == 0 && f.state.UsesGroupCommit {
+	if f.state.WriteCount == 0 && f.state.UsesGroupCommit {
 		return f.awaitPendingCommits(f.mayGroup())
 	}
 	if isGrouped, err := f.tryGroupQueue(); isGrouped {

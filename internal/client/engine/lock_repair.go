@@ -13,9 +13,17 @@ import (
 
 var errConcurrentReader = errors.New("another process has damaged the table of locks, and a connection is still reading: repeat the transaction")
 
-// abortTransaction discards what f has not committed, and releases all its locks.
+// discardWrites discards what f has not committed, in either journal mode.
+func (f *file) discardWrites() {
+	if f.discardTransaction(); f.wal != nil {
+		f.wal.discardFrames()
+	}
+	f.database.remoteWriter.CompareAndSwap(f, nil)
+}
+
+// abortTransaction is discardWrites that then releases all locks of f.
 func (f *file) abortTransaction() {
-	f.discardTransaction()
+	f.discardWrites()
 	f.endRead()
 	f.claims.CommitNumber.Store(0)
 	f.claims.Level.Store(engineabi.SQLiteLockNone)

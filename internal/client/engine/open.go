@@ -55,6 +55,7 @@ func (s *Session) openFile(c Call) error {
 		return openError{err}
 	}
 	if f.sharedState != nil {
+		f.worker, f.closed = s.worker, make(chan struct{})
 		f.exportState()
 	}
 	c.Result = int64(s.files.addValue(f))

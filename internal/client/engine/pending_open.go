@@ -22,6 +22,8 @@ func (d *Database) hasOpenEnded() bool {
 	}
 }
 
+func (d *Database) isOpened() bool { return d.hasOpenEnded() && d.openError == nil }
+
 // awaitPendingOpen returns nil when another connection's open of d has ended, or is sure to end in time. From lockTimeout
 // after startTime on, it fails if that open is waiting for another process. A nil lockTimeout is the default one.
 func (d *Database) awaitPendingOpen(ctx context.Context, lockTimeout *time.Duration, startTime time.Time) error {

@@ -49,18 +49,19 @@ func (f *file) hasWriteLock() bool {
 
 // awaitVisibility follows a read, and waits for the pending commits that have written its bytes, unless f may see those.
 // If they fail, f is interrupted. sqlitevfs/cache.c has the same two exceptions.
-func (f *file) awaitVisibility(size, offset int64) {
+func (f *file) awaitVisibility(size, offset int64) error {
 	d := f.database
 	if !d.hasPendingCommits() || f.hasWriteLock() || f.mayGroup() && offset <= engineabi.ChangeCounterOffset {
-		return
+		return nil
 	}
 	maxNumber, lastNumber := f.getMaxVisibleNumber(), uint64(0)
 	for blockIndex := offset / engineabi.BlockSize; blockIndex*engineabi.BlockSize < offset+size; blockIndex++ {
 		lastNumber = max(lastNumber, d.pending.FindCommit(maxNumber, uint32(blockIndex)))
 	}
-	if lastNumber != 0 {
-		_ = d.findGroup(lastNumber).waitForOutcome() // finishRead reports the interruption.
+	if lastNumber == 0 {
+		return nil
 	}
+	return d.findGroup(lastNumber).waitForEnd(f.getContext())
 }
 
 // getMaxVisibleNumber bounds the commits that the transaction sees. In a rollback mode, its shared lock prevents later ones.
@@ -76,6 +77,5 @@ func (f *file) awaitSnapshot() error {
 	if !f.hasRunningTransaction() || f.hasWriteLock() {
 		return nil
 	}
-	_ = f.database.findGroup(f.getMaxVisibleNumber()).waitForOutcome() // finishRead reports the interruption.
-	return f.finishRead(nil)
+	return f.finishRead(f.database.findGroup(f.getMaxVisibleNumber()).waitForEnd(f.getContext()))
 }

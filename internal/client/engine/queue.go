@@ -47,16 +47,19 @@ func (f *file) applyQueue() error {
 		return nil
 	}
 	f.prepareQueuedWrites()
+	var frameCount uint32
 	for write := range f.listQueuedWrites {
 		switch {
 		case f.queueError != nil:
 		case f.wal != nil:
+			frameCount++
 			f.queueError = f.wal.appendFrame(write.Frame, write.data, write.Offset, engineabi.CommitNow)
 		default:
 			f.queueError = f.writeTransaction(write.data, write.Offset)
 		}
 	}
-	if f.queueError == nil {
+	if f.queueError == nil { // Otherwise the glue can still withdraw all these frames.
+		f.appliedCount += frameCount
 		f.dropQueue()
 	}
 	return f.queueError

@@ -14,6 +14,24 @@ import (
 // An entry outlasts the close of its Database.
 var unsettledCommits sync.Map
 
+// awaitEarlierCommits precedes a transaction. In the agent, it leaves each commit whose caller has seen no outcome decided, or known as unsettled.
+func (f *file) awaitEarlierCommits(hasFailedCommit bool) error {
+	owner := f.database
+	if f.worker == nil || owner.isSnapshot {
+		return nil
+	}
+	if owner.isReader {
+		owner = processRegistry.findDatabase(owner.key)
+	}
+	if owner != nil && owner.isOpened() { // That open has decided the commits of earlier agents.
+		return owner.awaitAbandonedCommits(f.worker.ctx)
+	}
+	if hasFailedCommit {
+		unsettledCommits.LoadOrStore(f.database.key, &unknownCommit{})
+	}
+	return nil
+}
+
 // settleOwnCommit precedes each transaction of a reader. A reader takes a record that a majority
 // lacks for absent, whereas the process's next write could still adopt it.
 func (d *Database) settleOwnCommit() error {

@@ -25,8 +25,8 @@ type databaseKey struct {
 	name    string
 }
 
-// registry holds the clusters and open databases of the process. Only opening
-// and closing lock it.
+// registry holds the clusters and open databases of the process. Only opening,
+// closing and the transactions of the agent's readers lock it.
 type registry struct {
 	mutex sync.Mutex
 	// The managers last as long as the process. The paths of equal configurations share
@@ -263,6 +263,17 @@ func (r *registry) listDatabases() []*Database {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.Collect(maps.Values(r.databases))
+}
+
+func (r *registry) listOpenedDatabases() []*Database {
+	return slices.DeleteFunc(r.listDatabases(), func(d *Database) bool { return !d.isOpened() })
+}
+
+// findDatabase returns nil unless the process has or awaits the lease.
+func (r *registry) findDatabase(key databaseKey) *Database {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.databases[key]
 }
 
 // closeDatabases releases every lease at process exit. Other threads may still be using the databases.

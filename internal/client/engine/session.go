@@ -139,6 +139,9 @@ func convertError(f *file, defaultCode int, err error) Reply {
 	case f == nil:
 		return Reply{getResultCode(err, defaultCode), setLastError(err)}
 	default:
+		if errors.Is(err, context.Canceled) && f.getContext().Err() != nil && !errors.Is(err, quorum.ErrUnknownOutcome) && !errors.Is(err, quorum.ErrFailed) {
+			err = errSessionEnded
+		}
 		if f.sharedState != nil && (errors.Is(err, errCallOrder) || errors.Is(err, errAbandonedCommit)) {
 			// The fault is in one worker, so the chain omits ErrFailed.
 			f.failure = errors.New(err.Error())

@@ -80,7 +80,7 @@ func (f *file) isInterrupted() bool { return f.state.Generation != f.database.ge
 // recordOutage follows each error that SQLite receives. A cluster that is only full still serves reads.
 func (f *file) recordOutage(err error) {
 	f.hasOutage = f.hasOutage || errors.Is(err, quorum.ErrUnavailable) && !wire.IsDiskFullError(err)
-	f.hasFailedCommit = f.hasFailedCommit || errors.Is(err, quorum.ErrUnknownOutcome)
+	f.state.HasFailedCommit = f.state.HasFailedCommit || errors.Is(err, quorum.ErrUnknownOutcome)
 }
 
 // endOutage follows the end of a transaction. If a failed read has rolled it back, the statement that keeps the read lock must fail too:
@@ -108,7 +108,7 @@ func (f *file) startTransaction() error {
 	if generation != f.state.Generation && f.state.UsesGroupCommit && f.wal == nil {
 		f.isCacheStale = true // A later commit can repeat the change counter of a discarded one.
 	}
-	f.state.Generation, f.hasFailedCommit = generation, false
+	f.state.Generation, f.state.HasFailedCommit = generation, false
 	return nil
 }
 
@@ -119,7 +119,7 @@ func (f *file) continueTransaction() error {
 		return err
 	case !f.isInterrupted():
 		return f.database.SettleCommit(context.Background())
-	case f.hasFailedCommit:
+	case f.state.HasFailedCommit:
 		return errRecentOutage
 	default:
 		return errInterrupted

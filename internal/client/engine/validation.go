@@ -93,7 +93,7 @@ func (f *file) importCall(c *Call) error {
 		return errInvalidToken
 	}
 	state, shared := &f.state, f.sharedState
-	state.Snapshot, state.QueueSize = shared.Snapshot, shared.QueueSize
+	state.Snapshot, state.QueueSize, state.WriteCount = shared.Snapshot, shared.QueueSize, shared.WriteCount
 	state.HasFailedRead, state.HasTransaction = loadFlag(&shared.HasFailedRead), loadFlag(&shared.HasTransaction)
 	state.HasFrames, state.HasUnsyncedPages = loadFlag(&shared.HasFrames), loadFlag(&shared.HasUnsyncedPages)
 	if err := importHistory(&state.History, &shared.History); err != nil {

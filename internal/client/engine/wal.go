@@ -136,6 +136,9 @@ func (h *walHandle) appendFrame(header engineabi.FrameHeader, page []byte, offse
 
 // storeFrame appends a frame, or with a pageNumber of 0 replaces the page of an uncommitted one.
 func (h *walHandle) storeFrame(page []byte, offset int64, pageNumber uint32) error {
+	if err := h.file.admitWriter(); err != nil {
+		return err
+	}
 	if len(h.framePages) == 0 {
 		h.pageSize = int64(len(page))
 	}
@@ -160,6 +163,7 @@ func (h *walHandle) discardFrames() {
 	const maxRetainedCapacity = 4096
 	h.discardStream()
 	h.frames.Reset()
+	h.state.WriteCount, h.file.appliedCount = 0, 0
 	if h.framePages, h.state.HasFrames = h.framePages[:0], false; cap(h.framePages) > maxRetainedCapacity {
 		h.framePages = nil
 	}

@@ -43,7 +43,7 @@ func (h *walHandle) getNextSnapshot(size int64) engineabi.Snapshot {
 
 // commit makes the frames durable, with a database of size bytes, and then visible to the other connections.
 func (h *walHandle) commit(size int64) error {
-	if err := cmp.Or(h.database.GetFailure(), h.checkWriter()); err != nil {
+	if err := cmp.Or(h.file.getFailure(), h.file.checkWriteCount(h.file.appliedCount), h.file.announceCommit(), h.checkWriter()); err != nil {
 		return err
 	}
 	if isGrouped, err := h.tryGroupFrames(size); isGrouped {
@@ -116,8 +116,7 @@ func (h *walHandle) storeFrames(size int64) (err error) {
 		transaction.Rollback()
 		return err
 	}
-	h.file.offerCoroutineLocked(transaction)
-	return h.database.commitLocked(transaction)
+	return h.file.commitLocked(transaction)
 }
 
 func (h *walHandle) copyFrames(transaction *volume.Transaction, size int64) error {

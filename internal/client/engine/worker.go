@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"os"
 	"sync"
 	"time"
@@ -15,13 +14,13 @@ import (
 // retentionPeriod is how long a running worker keeps a database after a close, so that a connection for each request needs no new lease.
 const retentionPeriod = time.Second
 
-var errSecondWriter = errors.New("another process has damaged the table of locks, and two connections are writing: close this one")
-
 // Worker is the Session of another process. It trusts nothing that this process can write; see validation.go.
 type Worker struct {
 	session Session
 	ctx     context.Context
-	manager *volume.Manager
+	// isEnding reports whether ctx has ended, or is about to because the process has ended or has left the session.
+	isEnding func() bool
+	manager  *volume.Manager
 
 	mutex sync.Mutex
 	// closeTimes has a reference to each of its keys.
@@ -33,15 +32,15 @@ type Worker struct {
 	releases     sync.WaitGroup
 }
 
-// NewWorker returns a worker with the configuration and the credentials that configPath has now. The end of ctx cancels its opens and its waits for locks.
-func NewWorker(ctx context.Context, configPath string) (*Worker, error) {
+// NewWorker returns a worker with the configuration and the credentials that configPath has now. The end of ctx cancels its opens and its waits.
+func NewWorker(ctx context.Context, isEnding func() bool, configPath string) (*Worker, error) {
 	processRegistry.mutex.Lock()
 	defer processRegistry.mutex.Unlock()
 	manager, err := processRegistry.loadManagerLocked(configPath)
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{ctx: ctx, manager: manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
+	w := &Worker{ctx: ctx, isEnding: isEnding, manager: manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
 	w.session.worker = w
 	return w, nil
 }
@@ -68,32 +67,24 @@ func (w *Worker) ServeCall(c Call) (Reply, error) {
 	if c.Operation == engineabi.OpClose {
 		f.abortTransaction()
 		f.database.removeConnection(f)
-		w.removeFile(c.Handle, f.database)
+		w.removeFile(c.Handle, f)
 		return Reply{}, nil
 	}
 	if err := f.importCall(&c); err != nil {
 		return Reply{}, err
 	}
-	// A volume allows one transaction at a time, whatever the lock table says.
-	writer := &f.database.remoteWriter
-	if f.isWrite(c) && writer.Load() != f && !writer.CompareAndSwap(nil, f) {
-		f.failure = errSecondWriter
-		f.dropQueue()
-	}
+	defer f.finishAnnouncedCommit()
 	reply := w.session.ServeCall(c)
 	if f.transaction == nil && (f.wal == nil || len(f.wal.framePages) == 0 && f.wal.stream == nil) {
-		writer.CompareAndSwap(f, nil)
+		f.database.remoteWriter.CompareAndSwap(f, nil)
 	}
 	f.exportState()
 	return reply, nil
 }
 
-func (f *file) isWrite(c Call) bool {
-	hasData := f.state.QueueSize > 0 || c.Operation == engineabi.OpWrite || c.Operation == engineabi.OpTruncate || c.Operation == engineabi.OpWriteWAL
-	return hasData && f.claims.Level.Load() != engineabi.SQLiteLockNone
-}
-
-func (w *Worker) removeFile(handle uint32, database *Database) {
+func (w *Worker) removeFile(handle uint32, f *file) {
+	database := f.database
+	close(f.closed)
 	w.session.files.removeValue(handle)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -125,17 +116,6 @@ func (w *Worker) releaseDatabases(minAge time.Duration) {
 			w.releaseDatabaseLocked(database)
 		}
 	}
-}
-
-// AbortFile discards the transaction of a file without a running call, releases its locks, and closes it. The engine then no longer reads its FileState.
-func (w *Worker) AbortFile(handle uint32) {
-	f := w.session.files.getValue(handle)
-	placeholder := f.database.replaceConnection(f)
-	f.abortTransaction()
-	w.removeFile(handle, f.database)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.placeholders = append(w.placeholders, placeholder)
 }
 
 // ReleaseDatabases follows the abort of all files. It waits for the release of each lease that no other worker needs.
@@ -183,10 +163,7 @@ func (w *Worker) HasRunningTransaction() bool {
 
 // MaintainDatabases repairs the lock tables, and publishes the log records that no commit has followed. The agent calls it periodically.
 func MaintainDatabases() {
-	for _, d := range processRegistry.listDatabases() {
-		if !d.hasOpenEnded() || d.openError != nil {
-			continue
-		}
+	for _, d := range processRegistry.listOpenedDatabases() {
 		if d.repairLocks() {
 			GetLogger().Warn("released locks that no connection claims", "database", d.key.name)
 		}

@@ -87,7 +87,7 @@ const (
 	OpFailConnection
 	OpCheckFailure
 	// OpStartTransaction precedes the first lock, and OpCheckHandover follows it.
-	// With the Argument that the glue can reopen the file, it answers SQLiteNotFound after a takeover.
+	// Argument has the Start flags.
 	OpStartTransaction
 	OpCheckHandover
 	OpInvalidateCache
@@ -144,6 +144,14 @@ const (
 	OpenAfterFailure
 	// OpenWithWAL, with OpenAgain, also takes the shared lock and opens the WAL. Offset is the page size.
 	OpenWithWAL
+)
+
+// The flags of OpStartTransaction.
+const (
+	// StartMayReopen asks for the answer SQLiteNotFound after a takeover.
+	StartMayReopen = 1 << iota
+	// StartAfterFailedCommit means that the worker has a commit to the database that may be unsettled, perhaps from an earlier agent.
+	StartAfterFailedCommit
 )
 
 // CommitMode is what the first phase of a commit does. sqlitevfs/commit.c chooses it.

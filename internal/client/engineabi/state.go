@@ -45,8 +45,10 @@ type DatabaseState struct {
 
 	// IsCommitting is not 0 during a worker's commit in a rollback mode. It refuses a shared lock even if the LockTable is damaged.
 	IsCommitting atomic.Uint32
-	Ownership    Ownership
-	Queue        LockQueue
+	// RemoteCommitCount counts the workers' commits in progress. Unless it is 0, a transaction starts in the engine.
+	RemoteCommitCount atomic.Uint32
+	Ownership         Ownership
+	Queue             LockQueue
 }
 
 // Ownership lets a later owner decide whether a connection may continue. It outlasts the agent, and the glue only copies it.
@@ -116,6 +118,9 @@ type FileState struct {
 	Generation uint32
 	// QueueSize is the number of bytes in the write queue, which has the writes that the engine has not applied.
 	QueueSize int32
+	// WriteCount counts the writes and truncations that the glue has acknowledged, or in WAL mode the frames that it has queued.
+	// Only the commit that stores all of them, or the end of the transaction, clears it.
+	WriteCount uint32
 	// IsReader marks a read-only connection. The engine sees the start and the end of each of its transactions.
 	IsReader bool
 	// UsesGroupCommit marks a connection with group_commit=1.
@@ -128,7 +133,9 @@ type FileState struct {
 	HasTransaction, HasFrames bool
 	// HasUnsyncedPages lasts from a write to the next SQLITE_FCNTL_SYNC, or until SQLite has seen an error or discarded its page cache.
 	HasUnsyncedPages bool
-	History          ReadHistory
+	// HasFailedCommit lasts from the connection's commit that has an unknown outcome, or whose group has failed, to its next transaction.
+	HasFailedCommit bool
+	History         ReadHistory
 }
 
 // The capacities of a ReadHistory.

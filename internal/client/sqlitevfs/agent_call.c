@@ -19,13 +19,28 @@ static int get_request_index(int operation) {
 
 static bool is_read(int operation) { return operation == OP_READ || operation == OP_READ_WAL; }
 
+static bool may_store_commit(const picket_message *message) {
+    return message->operation == OP_COMMIT || message->operation == OP_CONFIRM_COMMIT ||
+           message->operation == OP_CONFIRM_WAL_COMMIT || message->frame.commit_page_count != 0 ||
+           (message->operation == OP_UNLOCK_INDEX && message->argument == WRITE_SLOT);
+}
+
+static const char unknown_outcome_cause[] = "the session with the agent has ended during a call: "
+                                            "if that was a commit, its outcome is unknown";
+
+// The cause of a failed commit lasts until the next transaction.
 static void fail_request(picket_channel *channel, picket_request *request, const char *cause) {
+    picket_file_state *file = &channel->memory->file;
     int code = channel->session->memory->state.error_codes[request->message.operation];
     request->code = (code & 0xff) == ABI_IOERR ? code : ABI_IOERR;
-    request->log_size = channel->has_reported_end ? 0 : sprintf(request->log, "%s", cause) + 1;
+    request->log_size = channel->has_reported_end || file->has_failed_commit
+                            ? 0
+                            : sprintf(request->log, "%s", cause) + 1;
     request->state = REQUEST_COMPLETE;
     if (get_request_index(request->message.operation) == CALL_REQUEST_INDEX) {
-        channel->memory->file.needs_engine = true;
+        file->needs_engine = true;
+        file->has_failed_commit |=
+            cause == unknown_outcome_cause && may_store_commit(&request->message);
         channel->has_reported_end = LOAD(channel->session->memory->state.status) < SESSION_DRAINING;
     }
 }
@@ -40,9 +55,13 @@ void picket_start_agent_request(picket_channel *channel, picket_request *request
                             "share=host limits a read, a write or a URI to 64 KiB");
     }
     if (LOAD(state->status) < SESSION_DRAINING) {
-        return fail_request(channel, request,
-                            "the session with the agent has ended, because either process has "
-                            "stopped: repeat the transaction");
+        // The release of the write lock has tried to store a commit that is to be confirmed.
+        return fail_request(
+            channel, request,
+            operation == OP_CONFIRM_WAL_COMMIT
+                ? unknown_outcome_cause
+                : "the session with the agent has ended, because either process has "
+                  "stopped: repeat the transaction");
     }
     if (size > 0 && !is_read(operation)) {
         memcpy(index == SCAN_REQUEST_INDEX ? channel->memory->scan_payload
@@ -93,9 +112,7 @@ void picket_finish_agent_request(picket_channel *channel, picket_request *reques
         }
     }
     if (!wait_for_agent(channel->session, &shared->state)) {
-        return fail_request(channel, request,
-                            "the session with the agent has ended during a call: if that was a "
-                            "commit, its outcome is unknown");
+        return fail_request(channel, request, unknown_outcome_cause);
     }
     request->code = shared->code;
     request->message.result = shared->message.result;

@@ -74,9 +74,14 @@ static int call_open(const picket_open_request *request, picket_attachment *resu
 }
 
 int picket_create_attachment(const picket_open_request *request, picket_attachment *result) {
-    result->channel = NULL;
+    *result = (picket_attachment){0};
     if (request->shared_config_path == NULL) {
         return call_open(request, result);
+    }
+    if (request->vfs->sqlite.uri_parameter(request->name, "snapshot") == NULL &&
+        (result->record = picket_get_database_record(request->shared_config_path, request->name)) ==
+            NULL) {
+        return ABI_IOERR_NOMEM;
     }
     for (int session_count = 1;; session_count++) {
         char error[TEXT_CAPACITY];
@@ -97,6 +102,7 @@ int picket_create_attachment(const picket_open_request *request, picket_attachme
 
 void picket_attach_file(picket_file *file, const picket_attachment *attachment) {
     picket_channel *channel = file->channel = attachment->channel;
+    file->record = attachment->record;
     file->handle = attachment->handle;
     file->state = attachment->memory.file;
     file->shared = attachment->memory.database;

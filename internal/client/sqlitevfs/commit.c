@@ -107,11 +107,25 @@ static abi_int64 get_size_limit(const sqlite_pager *pager) {
     return pager->dbFileSize > pager->dbSize ? pager->dbSize * pager->pageSize : INT64_MAX;
 }
 
+// Returns code, unless that reports a success for which the engine has published no evidence. Only
+// a stored commit clears write_count, or advances the snapshot in WAL mode.
+static int verify_commit(picket_file *file, int code) {
+    bool is_stored = file->wal == NULL
+                         ? file->state->write_count == 0
+                         : file->state->snapshot.commit_number >= file->wal->expected_number;
+    if (code != ABI_OK || is_stored) {
+        return code;
+    }
+    file->state->has_unsynced_pages = true;
+    (void)CALL_FILE(file, OP_CHECK_SYNCED); // It records the cause.
+    return ABI_IOERR_FSYNC;
+}
+
 static int call_commit(picket_file *file, int mode) {
     int code = CALL_FILE(file, OP_COMMIT, .argument = mode,
                          .offset = get_size_limit(picket_get_pager(file)));
     picket_trim_queue(file);
-    return code;
+    return mode == COMMIT_DEFERRED ? code : verify_commit(file, code);
 }
 
 // Handles the end of the first phase of a commit in a rollback mode, or the end of a rollback. The
@@ -143,7 +157,7 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
 int picket_store_commit(picket_file *file) {
     file->is_deferred = false;
     if (file->wal != NULL) {
-        int code = CALL_FILE(file, OP_CONFIRM_WAL_COMMIT);
+        int code = verify_commit(file, CALL_FILE(file, OP_CONFIRM_WAL_COMMIT));
         if (!(file->wal->has_commit = code == ABI_OK)) {
             // SQLite's rollback undoes the frames that follow those of the header.
             picket_write_index_header(&file->wal->index, &file->state->snapshot);
@@ -155,8 +169,7 @@ int picket_store_commit(picket_file *file) {
     return code;
 }
 
-// Handles the last call before SQLite reports a commit.
-int picket_confirm_commit(picket_file *file) {
+static int finish_commit(picket_file *file) {
     picket_reclaim_exclusive_mode(file);
     bool has_commit = file->is_deferred || file->has_writes ||
                       (!file->is_stored && picket_may_have_read_pending_commits(file));
@@ -181,6 +194,9 @@ int picket_confirm_commit(picket_file *file) {
     picket_trim_queue(file);
     return code;
 }
+
+// Handles the last call before SQLite reports a commit.
+int picket_confirm_commit(picket_file *file) { return verify_commit(file, finish_commit(file)); }
 
 // Precedes the release of the lock that excludes other writers, which stores a deferred WAL commit.
 // A second phase makes the same calls as a rollback until then, but raises the data version.

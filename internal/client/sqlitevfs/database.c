@@ -74,6 +74,7 @@ static int write_database(abi_file *base, const void *data, int size, abi_int64 
                    ? ABI_OK
                    : CALL_FILE(file, OP_WRITE, .payload = data, .size = size, .offset = offset,
                                .argument = is_unjournaled, .has_successor = true);
+    file->state->write_count += code == ABI_OK;
     if (code != ABI_OK) {
         picket_void_temporary_records(file);
     }
@@ -89,6 +90,7 @@ static int truncate_database(abi_file *base, abi_int64 size) {
     file->has_writes = file->wal == NULL;
     picket_mark_written(file, size, INT64_MAX);
     int code = CALL_FILE(file, OP_TRUNCATE, .offset = size);
+    file->state->write_count += code == ABI_OK;
     file->is_deferred &= code == ABI_OK;
     return code;
 }

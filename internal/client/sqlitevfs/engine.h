@@ -79,6 +79,8 @@ enum {
     OPEN_AGAIN = 64,
     OPEN_AFTER_FAILURE = 128,
     OPEN_WITH_WAL = 256,
+    START_MAY_REOPEN = 1,
+    START_AFTER_FAILED_COMMIT = 2,
     COMMIT_NOW = 0,
     COMMIT_DEFERRED = 1,
     COMMIT_REFUSED = 2,
@@ -117,7 +119,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 495579864,
+    AGENT_VERSION = 90679982,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -223,6 +225,7 @@ typedef struct {
     picket_snapshot heads[64];
     uint64_t class_commit_numbers[512];
     uint32_t is_committing;
+    uint32_t remote_commit_count;
     picket_ownership ownership;
     picket_lock_queue queue;
 } picket_database_state;
@@ -257,6 +260,7 @@ typedef struct {
     uint32_t holder;
     uint32_t generation;
     int32_t queue_size;
+    uint32_t write_count;
     bool is_reader;
     bool uses_group_commit;
     bool needs_engine;
@@ -264,6 +268,7 @@ typedef struct {
     bool has_transaction;
     bool has_frames;
     bool has_unsynced_pages;
+    bool has_failed_commit;
     picket_read_history history;
 } picket_file_state;
 _Static_assert(sizeof(picket_file_state) == 1192, "expected the size in Go");

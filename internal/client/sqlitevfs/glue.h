@@ -68,16 +68,27 @@ typedef struct {
     bool is_in_own_statement;
 } picket_failed_transaction;
 
+// One database of a configuration with share=host.
+typedef struct picket_database_record {
+    struct picket_database_record *next;
+    const char *config_path;
+    // The commits of this process that may have an unknown outcome, and how many had failed before
+    // the start of a successful transaction.
+    uint32_t failed_count, settled_count;
+    char name[];
+} picket_database_record;
+
 // One connection's main database file.
 typedef struct picket_file {
     abi_file base;
     picket_vfs *vfs;
     const char *name; // The argument of xOpen.
     bool is_reader, allows_reacquisition;
-    bool has_failed;         // OP_FAIL_CONNECTION has been called, which no reopen cures.
-    bool is_lost;            // The engine has refused a reopen.
-    int requested_level;     // A copy of claims.level that outlasts a session.
-    picket_channel *channel; // NULL without the agent.
+    bool has_failed;                // OP_FAIL_CONNECTION has been called, which no reopen cures.
+    bool is_lost;                   // The engine has refused a reopen.
+    int requested_level;            // A copy of claims.level that outlasts a session.
+    picket_channel *channel;        // NULL without the agent.
+    picket_database_record *record; // NULL without the agent, and for a snapshot.
     const uint32_t *session_status;
     uint32_t handle;
     picket_file_state *state;
@@ -158,6 +169,7 @@ struct picket_wal {
     abi_int64 uncommitted_end; // The offset after the last frame, or 0 if that was a commit frame.
     bool has_rewrite;          // The transaction has replaced the page of a frame.
     bool has_commit;           // The transaction's commit frame is stored.
+    uint64_t expected_number;  // Of the commit whose commit frame SQLite has written, or 0.
     int await_code;            // Of the OP_AWAIT_COMMITS at the last release of the write lock.
     picket_frame_header header;
     void *page;
@@ -202,6 +214,9 @@ void picket_run_request(picket_request *request, const picket_call *call);
 void picket_start_request(picket_request *request);
 void picket_finish_request(picket_request *request);
 
+// database_record.c
+picket_database_record *picket_get_database_record(const char *config_path, const char *name);
+
 // call.c
 void picket_report_agent_error(picket_vfs *vfs, int code, const char *parts, int size);
 int picket_call_engine(picket_vfs *vfs, const picket_call *call);
@@ -222,6 +237,7 @@ typedef struct {
 
 typedef struct {
     picket_channel *channel;
+    picket_database_record *record;
     abi_int64 handle;
     picket_shared_memory memory;
 } picket_attachment;

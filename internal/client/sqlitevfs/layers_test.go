@@ -15,7 +15,7 @@ import (
 // layers lists the C files. Each uses only the symbols of the files before it.
 var layers = [][]string{
 	// The process and the transport.
-	{"default_methods", "descriptors", "handoff", "thread_error", "fork", "sharing", "agent_start", "agent_session", "agent_call", "call"},
+	{"default_methods", "descriptors", "handoff", "thread_error", "fork", "sharing", "database_record", "agent_start", "agent_session", "agent_call", "call"},
 	// What SQLite does not tell a VFS.
 	{"file_index", "pager", "attached", "trace_hook", "statement_kind", "failed_transaction", "nested_failure", "locking_mode", "local_guard", "serialize"},
 	// Transactions, and the cases that need no call to the engine.

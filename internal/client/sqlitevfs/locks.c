@@ -20,11 +20,21 @@ int picket_start_transaction(picket_file *file) {
         return code;
     }
     picket_update_lock_passing(file, false);
-    if (!file->is_reader && picket_has_lease(file)) {
+    picket_database_record *record = file->record;
+    uint32_t failed_count = record != NULL ? LOAD(record->failed_count) : 0;
+    bool has_failed_commit = record != NULL && failed_count != LOAD(record->settled_count);
+    // A commit marks the database as unsettled before it leaves remote_commit_count.
+    if (!file->is_reader && !has_failed_commit && LOAD(file->shared->remote_commit_count) == 0 &&
+        picket_has_lease(file)) {
         return ABI_OK;
     }
+    bool may_reopen = file->allows_reacquisition && picket_can_reopen(file);
     code = CALL_FILE(file, OP_START_TRANSACTION,
-                     .argument = file->allows_reacquisition && picket_can_reopen(file));
+                     .argument = (may_reopen ? START_MAY_REOPEN : 0) |
+                                 (has_failed_commit ? START_AFTER_FAILED_COMMIT : 0));
+    if (code == ABI_OK && has_failed_commit) {
+        STORE(record->settled_count, failed_count);
+    }
     return code == ABI_NOTFOUND ? picket_reopen_file(file) : code;
 }
 
@@ -105,8 +115,8 @@ int picket_unlock_database(abi_file *base, int level) {
         picket_end_writing(file);
     }
     picket_drop_page_copy(file);
-    int code = state->has_transaction || state->has_unsynced_pages || file->is_reader ||
-                       state->needs_engine
+    int code = state->has_transaction || state->write_count != 0 || state->has_unsynced_pages ||
+                       file->is_reader || state->needs_engine
                    ? CALL_FILE(file, OP_END_TRANSACTION, .argument = level == ABI_LOCK_SHARED)
                    : ABI_OK;
     STORE(state->claims.level, file->requested_level = MIN(level, file->requested_level));

@@ -172,7 +172,12 @@ int picket_call_file(picket_file *file, picket_call *call) {
     call->passes_lock = file->state->claims.may_pass_lock && !file->state->uses_group_commit;
     call->queue = file->queue;
     call->queue_capacity = file->queue_capacity;
+    bool had_failed_commit = file->state->has_failed_commit;
     int code = picket_call_engine(file->vfs, call), primary_code = code & 0xff;
+    // Without the agent, OP_CLOSE frees the state.
+    if (file->record != NULL && file->state->has_failed_commit && !had_failed_commit) {
+        __atomic_fetch_add(&file->record->failed_count, 1, __ATOMIC_SEQ_CST);
+    }
     bool causes_rollback =
         (primary_code == ABI_IOERR && code != ABI_IOERR_SHORT_READ) || primary_code == ABI_FULL;
     if (causes_rollback && file->connection != NULL) {

@@ -39,6 +39,7 @@ bool picket_try_queue_write(picket_file *file, const picket_frame_header *frame,
     if (frame != NULL) {
         write->frame = *frame;
         state->has_frames = true;
+        state->write_count++;
     }
     return true;
 }
@@ -62,6 +63,7 @@ bool picket_rewrite_queued_frame(picket_file *file, const void *page, int size, 
 void picket_drop_replaced_frames(picket_file *file, int64_t offset) {
     const picket_queued_write *first = file->queue;
     if (file->state->queue_size > 0 && offset <= first->offset) {
+        file->state->write_count -= file->state->queue_size / (sizeof *first + first->size);
         file->state->queue_size = 0;
     }
 }

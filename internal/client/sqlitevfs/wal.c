@@ -71,6 +71,7 @@ static int append_frame(picket_wal *wal, picket_frame_header header, const void 
     bool may_allocate = wal->has_rewrite || !is_mapped;
     bool is_commit = header.commit_page_count != 0;
     int mode = is_commit ? picket_choose_wal_commit_mode(file, may_allocate) : COMMIT_NOW;
+    wal->expected_number = is_commit ? file->state->snapshot.commit_number + 1 : 0;
     bool is_queued = !is_commit && picket_try_queue_write(file, &header, page, size, offset);
     int code = is_queued
                    ? ABI_OK

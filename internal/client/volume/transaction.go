@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -20,7 +21,12 @@ type Transaction struct {
 	inheritedBlockCount uint64
 	stream              blockStream
 	caller              *coroutine.Coroutine
+	// callerContext is nil unless SetContext has been called.
+	callerContext context.Context
 }
+
+// SetContext precedes Commit. The end of ctx fails a commit that waits for the write rate or uploads chunks, with nothing stored.
+func (t *Transaction) SetContext(ctx context.Context) { t.callerContext = ctx }
 
 // SetCoroutine directly precedes Commit, and sets its quorum.Commit.Coroutine. It does nothing
 // for a transaction with dirtyBlocks, whose end can wait for a spill file or an upload.
@@ -195,16 +201,22 @@ func (t *Transaction) commitBlocks() error {
 
 // storePayload makes the result of encodeDeltas durable.
 func (t *Transaction) storePayload(payload []byte, isInline bool) (err error) {
-	c := t.committer
+	c, ctx := t.committer, t.committer.ctx
+	if t.callerContext != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(t.callerContext, cancel)()
+	}
 	if err := c.checkpointer.waitForCapacity(isInline); err != nil {
 		return err
 	}
 	if !isInline {
-		if payload, err = c.uploadChunks(); err != nil {
+		if payload, err = c.uploadChunks(ctx); err != nil {
 			return err
 		}
 	}
-	if err := c.session.DelayWrite(c.ctx, len(payload)); err != nil {
+	if err := c.session.DelayWrite(ctx, len(payload)); err != nil {
 		return err
 	}
 	return c.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload, Coroutine: t.caller})

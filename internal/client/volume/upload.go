@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -15,9 +16,9 @@ import (
 const maxUploadPassCount = 5
 
 // uploadChunks stores the dirty blocks in chunks, and returns the payload that indexes them.
-func (c *committer) uploadChunks() ([]byte, error) {
+func (c *committer) uploadChunks(ctx context.Context) ([]byte, error) {
 	for range maxUploadPassCount {
-		payload, err := c.runUploadPass()
+		payload, err := c.runUploadPass(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -33,12 +34,12 @@ func (c *committer) uploadChunks() ([]byte, error) {
 //
 // A chunk holds blocks of one shard, so that a checkpoint reads it once. Where
 // possible it ends at a multiple of transferBlockCount, as read-ahead requests do.
-func (c *committer) runUploadPass() ([]byte, error) {
+func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 	transferBlockCount := uint64(c.manager.limits.TransferBlockCount)
 	if err := c.dirtyBlocks.preuploader.stopUploads(); err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(c.ctx)
+	group, ctx := errgroup.WithContext(ctx)
 	references := make([][]*chunkReference, c.layout.ShardCount)
 	collected := make([][]uint64, c.layout.ShardCount)
 	startUpload := func(shard int) error {

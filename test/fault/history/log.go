@@ -76,11 +76,6 @@ func (c *checker) checkTransactions(events []*Event, log *commitLog) {
 	}
 }
 
-// isLeftToAgent reports whether the agent of session may still be running transaction, whose worker was killed.
-func isLeftToAgent(transaction *Event, session int64) bool {
-	return transaction.UsesAgent && transaction.Code == CodeKilled && transaction.Session == session
-}
-
 // checkReads checks that each read returned a prefix of the log that was current during the read.
 func (c *checker) checkReads(events []*Event, log *commitLog) {
 	// firstObservers[i] is the operation that ended first among those that returned position i or a later one.
@@ -113,7 +108,6 @@ func (c *checker) checkReads(events []*Event, log *commitLog) {
 		case firstObservers[position+1] != nil && c.isBefore(firstObservers[position+1], read):
 			c.addViolation(P3, "a read lacks a commit that had been acknowledged or read", read, firstObservers[position+1])
 		case read.Kind == View: // Only an open with the lease discards a failed commit.
-		case position+1 < len(log.transactions) && isLeftToAgent(log.transactions[position+1], read.Session):
 		case position+1 < len(log.transactions) && c.isBefore(log.transactions[position+1], read):
 			c.addViolation(P3, "a failed commit is applied after a read that lacked it", read, log.transactions[position+1])
 		}

@@ -8,14 +8,14 @@ import (
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-func TestOnlyAKilledWorkersCommitMayCompleteAfterARead(t *testing.T) {
+func TestNoFailedCommitMayCompleteAfterARead(t *testing.T) {
 	for _, usesAgent := range []bool{false, true} {
 		for _, code := range []int{CodeKilled, sqlclient.CodeIOError} {
 			h := createValidHistory()
 			h["commit 12"].UsesAgent, h["commit 12"].Code = usesAgent, code
 			h.addEvent("early read", 7, Event{Kind: Read, Session: 1, Transaction: 10, Digest: 1})
 			_, violations := h.checkEvents()
-			require.Equal(t, usesAgent && code == CodeKilled, len(violations) == 0, violations)
+			require.NotEmpty(t, violations, "with the agent %t and code %d", usesAgent, code)
 		}
 	}
 }
