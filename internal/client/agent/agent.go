@@ -70,7 +70,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	s := &server{Options: options, sessions: map[*session]bool{}, activityTime: time.Now()}
 	go s.acceptWorkers(listener)
-	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && s.hasLockFile(own.lock); {
+	// Without its lock file a second agent could start, which would compete with this one for the leases.
+	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && isAtPath(own.lock, filepath.Join(s.Directory, lockName)); {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
@@ -88,13 +89,6 @@ func (s *server) isIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.IdleTimeout > 0 && len(s.sessions) == 0 && time.Since(s.activityTime) >= s.IdleTimeout
-}
-
-// hasLockFile is false once a second agent could start, which would compete with this one for the leases.
-func (s *server) hasLockFile(lock *os.File) bool {
-	own, _ := lock.Stat()
-	current, err := os.Stat(filepath.Join(s.Directory, lockName))
-	return err == nil && os.SameFile(own, current)
 }
 
 func (s *server) acceptWorkers(listener net.Listener) {
@@ -152,21 +146,26 @@ func (s *server) drainSessions() {
 	s.isDraining = true
 	s.mutex.Unlock()
 	sessions := s.listSessions()
+	endSessions(sessions, drainTimeout, nil)
+	engine.CancelDelayedWrites()
+	for _, current := range sessions {
+		<-current.released
+	}
+}
+
+// endSessions lets the running transactions end, for timeout at most, and then cancels sessions with cause.
+func endSessions(sessions []*session, timeout time.Duration, cause error) {
 	for _, current := range sessions {
 		current.lowerStatus(engineabi.SessionDraining)
 	}
 	// A transaction that has just found its session active takes its first lock a moment later.
 	const minIdlePollCount = 5
-	for deadline, idleCount := time.Now().Add(drainTimeout), 0; len(sessions) > 0 && idleCount < minIdlePollCount && time.Now().Before(deadline); idleCount++ {
+	for deadline, idleCount := time.Now().Add(timeout), 0; len(sessions) > 0 && idleCount < minIdlePollCount && time.Now().Before(deadline); idleCount++ {
 		if time.Sleep(pollInterval); slices.ContainsFunc(sessions, func(current *session) bool { return current.worker.HasRunningTransaction() }) {
 			idleCount = 0
 		}
 	}
 	for _, current := range sessions {
-		current.cancel(nil)
-	}
-	engine.CancelDelayedWrites()
-	for _, current := range sessions {
-		<-current.released
+		current.cancel(cause)
 	}
 }

@@ -60,7 +60,7 @@ func decodeSessionRequest(packet []byte) (configPath string, err error) {
 		return "", fmt.Errorf("decode a session request of %d bytes: %w", len(packet), err)
 	}
 	configPath = string(packet[size:])
-	// In another mount namespace, the path could name the credentials of another application.
+	// In another mount namespace, the path could name the configuration of another application.
 	info, err := os.Stat(configPath)
 	if err != nil {
 		return "", fmt.Errorf("the agent cannot read the configuration: %w", err)

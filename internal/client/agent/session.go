@@ -17,6 +17,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
@@ -27,6 +29,8 @@ import (
 type session struct {
 	socket    *net.UnixConn
 	processID int32 // For the log. It is 0 for a process of another PID namespace.
+	// startTime is engineabi.SessionReply.BootTime.
+	startTime time.Duration
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	worker    *engine.Worker
@@ -47,17 +51,30 @@ type session struct {
 	status      uint32
 }
 
-func createSession(socket *net.UnixConn, directory string) (*session, error) {
+func createSession(socket *net.UnixConn, directory string) (_ *session, err error) {
 	configPath, processID, err := receiveSessionRequest(socket, directory)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{socket: socket, processID: processID, released: make(chan struct{}), status: engineabi.SessionActive}
-	s.channels.Store(new([]*channel))
-	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	if s.worker, err = engine.NewWorker(s.ctx, s.isEnding, configPath); err != nil {
+	settings, err := config.LoadClient(configPath)
+	if err != nil {
 		return nil, err
 	}
+	credentials, err := receiveCredentials(socket, settings.Credentials)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{socket: socket, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive}
+	s.channels.Store(new([]*channel))
+	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	if s.worker, err = engine.NewWorker(s.ctx, s.isEnding, settings, configPath, credentials); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.worker.Close()
+		}
+	}()
 	if s.cache, err = s.worker.GetCache(); err != nil {
 		return nil, err
 	}
@@ -78,6 +95,7 @@ func createSession(socket *net.UnixConn, directory string) (*session, error) {
 }
 
 func (s *session) freeResources() {
+	s.worker.Close()
 	s.lowerStatus(engineabi.SessionClosed)
 	if err := errors.Join(s.notifications.Close(), s.region.Close()); err != nil {
 		engine.GetLogger().Warn("cannot free a session", "error", err)
@@ -118,12 +136,14 @@ func (s *session) serveRequests() {
 	cacheFile, indexOffset := s.cache.GetFile()
 	info, err := cacheFile.Stat()
 	if err == nil {
-		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset}, s.region.File, s.notifications, cacheFile)
+		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.region.File, s.notifications, cacheFile)
 	}
 	if err != nil {
 		s.cancel(err)
 	}
-	var dispatcher sync.WaitGroup
+	var dispatcher, watcher sync.WaitGroup
+	watcher.Go(s.watchCredentials)
+	defer watcher.Wait()
 	dispatcher.Go(func() { s.cancel(s.awaitRequests()) })
 	s.cancel(s.watchWorker())
 	if cause := context.Cause(s.ctx); !errors.Is(cause, context.Canceled) {
@@ -142,7 +162,15 @@ func (s *session) serveRequests() {
 	_ = s.socket.CloseWrite() // A worker's exit waits for this, unless the worker has ended.
 	close(s.released)
 	<-disconnected
-	s.worker.Close()
+}
+
+// watchCredentials ends the session when its certificate is revoked or replaced. The worker then presents the one that it has now.
+func (s *session) watchCredentials() {
+	for clock.Sleep(s.ctx, engine.CredentialCheckInterval) == nil {
+		if err := s.worker.CheckCredentials(); err != nil {
+			endSessions([]*session{s}, engine.CredentialCheckInterval, err)
+		}
+	}
 }
 
 // watchWorker returns nil at the end of the session, or the reason to end it. It counts ticks, so a pause of the agent itself revokes nobody.

@@ -34,7 +34,9 @@ type registry struct {
 	managersByPath        map[string]*volume.Manager
 	managersByFingerprint map[string]*volume.Manager
 	configs               map[*volume.Manager]*config.Client
-	databases             map[databaseKey]*Database
+	// keyrings replaces those three in the agent.
+	keyrings  map[keyringID]*keyring
+	databases map[databaseKey]*Database
 
 	// lostDatabases has the key of each database that the process opened with takeover=1, and then lost to another
 	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
@@ -53,6 +55,7 @@ var processRegistry = registry{
 	managersByPath:        map[string]*volume.Manager{},
 	managersByFingerprint: map[string]*volume.Manager{},
 	configs:               map[*volume.Manager]*config.Client{},
+	keyrings:              map[keyringID]*keyring{},
 	databases:             map[databaseKey]*Database{},
 	takeoverCounts:        map[databaseKey]int{},
 }

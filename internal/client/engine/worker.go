@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 )
 
 // retentionPeriod is how long a running worker keeps a database after a close, so that a connection for each request needs no new lease.
@@ -16,6 +17,7 @@ const retentionPeriod = time.Second
 
 // Worker is the Session of another process. It trusts nothing that this process can write; see validation.go.
 type Worker struct {
+	*keyHolder
 	session Session
 	ctx     context.Context
 	// isEnding reports whether ctx has ended, or is about to because the process has ended or has left the session.
@@ -32,15 +34,13 @@ type Worker struct {
 	releases     sync.WaitGroup
 }
 
-// NewWorker returns a worker with the configuration and the credentials that configPath has now. The end of ctx cancels its opens and its waits.
-func NewWorker(ctx context.Context, isEnding func() bool, configPath string) (*Worker, error) {
-	processRegistry.mutex.Lock()
-	defer processRegistry.mutex.Unlock()
-	manager, err := processRegistry.loadManagerLocked(configPath)
+// NewWorker returns a worker with settings, the content of configPath. The end of ctx cancels its opens and its waits. The caller calls Close.
+func NewWorker(ctx context.Context, isEnding func() bool, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
+	holder, err := joinKeyring(settings, configPath, credentials)
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{ctx: ctx, isEnding: isEnding, manager: manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
+	w := &Worker{keyHolder: holder, ctx: ctx, isEnding: isEnding, manager: holder.keyring.manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
 	w.session.worker = w
 	return w, nil
 }
@@ -126,6 +126,7 @@ func (w *Worker) ReleaseDatabases() {
 
 // Close follows ReleaseDatabases, once the process can no longer write to a lock table for this session.
 func (w *Worker) Close() {
+	w.leaveKeyring()
 	for _, f := range w.placeholders {
 		f.abortTransaction()
 		f.database.removeConnection(f)

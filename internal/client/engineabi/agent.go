@@ -20,7 +20,10 @@ const (
 )
 
 // SessionRequest and the absolute path of client.json are a worker's first packet. In every version it starts with Version,
-// and an answer without descriptors is the text of an error.
+// and an answer without descriptors is the text of an error, unless it starts with a NUL.
+//
+// That NUL is followed by the paths of the authority's certificate, the certificate and the key, each with a final NUL.
+// The worker opens them, and sends one byte with the three descriptors.
 type SessionRequest struct {
 	Version                   uint64
 	ConfigDevice, ConfigInode uint64
@@ -30,6 +33,8 @@ type SessionRequest struct {
 // Each later packet precedes the completion of an OpOpen, and has a channel's index and the database's memory file.
 type SessionReply struct {
 	CacheSize, CacheIndexOffset int64
+	// BootTime is the agent's CLOCK_BOOTTIME in nanoseconds, after the worker's last packet. That clock differs between time namespaces.
+	BootTime int64
 }
 
 // The values of SessionState.Status, which only falls.

@@ -23,15 +23,16 @@ typedef struct picket_session {
     picket_session_memory *memory;
     char *cache_memory;
     picket_session_reply reply;
-    int user_count;    // The used channels, and the waits for locks.
-    int channel_count; // Those that have ever been used.
+    int64_t clock_offset; // At least the agent's CLOCK_BOOTTIME minus that of this process.
+    int user_count;       // The used channels, and the waits for locks.
+    int channel_count;    // Those that have ever been used.
     bool is_connected, has_thread;
     picket_channel channels[MAX_CHANNEL_COUNT];
 } picket_session;
 
 // agent_start.c
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count);
-bool picket_connect_agent(picket_session *session, char *error);
+bool picket_connect_agent(picket_session *session, int64_t deadline, char *error);
 
 // agent_session.c
 picket_channel *picket_open_channel(const char *config_path, char *error);

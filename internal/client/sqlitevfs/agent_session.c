@@ -10,6 +10,7 @@
 #include <sys/param.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "agent.h"
@@ -165,7 +166,8 @@ static picket_channel *allocate_channel_locked(picket_session *session, char *er
 }
 
 // Releases the mutex meanwhile. The session joins the list first, for disconnect_child.
-static picket_session *connect_session_locked(const char *config_path, char *error) {
+static picket_session *connect_session_locked(const char *config_path, int64_t deadline,
+                                              char *error) {
     picket_session *session = sessions;
     if (session == NULL || session->is_connected || session->channel_count > 0) {
         if ((session = calloc(1, sizeof *session)) == NULL) {
@@ -179,7 +181,7 @@ static picket_session *connect_session_locked(const char *config_path, char *err
     session->memory = NULL;
     STORE(sessions, session);
     pthread_mutex_unlock(&mutex);
-    bool is_connected = picket_connect_agent(session, error);
+    bool is_connected = picket_connect_agent(session, deadline, error);
     pthread_mutex_lock(&mutex);
     if (!(session->is_connected = is_connected)) {
         disconnect_session(session);
@@ -189,7 +191,15 @@ static picket_session *connect_session_locked(const char *config_path, char *err
 
 // config_path is a result of picket_find_shared_config. Returns NULL after a failure.
 picket_channel *picket_open_channel(const char *config_path, char *error) {
-    pthread_mutex_lock(&connect_mutex);
+    // The wait for other threads' attempts counts toward this one's timeout.
+    int64_t deadline = picket_read_boot_time() + AGENT_TIMEOUT_SECONDS * INT64_C(1000000000);
+    struct timespec wall_deadline;
+    clock_gettime(CLOCK_REALTIME, &wall_deadline);
+    wall_deadline.tv_sec += AGENT_TIMEOUT_SECONDS;
+    if (pthread_mutex_timedlock(&connect_mutex, &wall_deadline) != 0) {
+        sprintf(error, "no answer from the agent within %d s", AGENT_TIMEOUT_SECONDS);
+        return NULL;
+    }
     pthread_mutex_lock(&mutex);
     picket_session *session = sessions;
     for (; session != NULL; session = session->next) {
@@ -199,7 +209,7 @@ picket_channel *picket_open_channel(const char *config_path, char *error) {
             break;
         }
     }
-    session = session != NULL ? session : connect_session_locked(config_path, error);
+    session = session != NULL ? session : connect_session_locked(config_path, deadline, error);
     picket_channel *channel = session != NULL ? allocate_channel_locked(session, error) : NULL;
     pthread_mutex_unlock(&mutex);
     pthread_mutex_unlock(&connect_mutex);

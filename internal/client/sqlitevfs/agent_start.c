@@ -2,12 +2,14 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <signal.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/param.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -17,7 +19,8 @@
 #include "agent.h"
 #include "register.h"
 
-enum { MAX_ATTEMPT_COUNT = 5, MAX_DESCRIPTOR_COUNT = 3 };
+enum { MAX_ATTEMPT_COUNT = 5, MAX_DESCRIPTOR_COUNT = 3, CREDENTIAL_COUNT = 3 };
+enum { MIN_ANSWER_MILLISECONDS = 5000 };
 typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
 
 #define FAIL(...) (snprintf(error, TEXT_CAPACITY, __VA_ARGS__), ATTEMPT_FAILED)
@@ -123,20 +126,68 @@ static attempt_result map_session(picket_session *session, const int *descriptor
                : FAIL("map the agent's cache: %m");
 }
 
+// Sends message, and receives the answer into error. Returns its size, 0 if the agent has closed
+// the socket, or -1. No signal extends the wait beyond deadline.
+static int exchange_packets(int socket, const struct msghdr *message, int64_t deadline,
+                            int *descriptors, char *error) {
+    int size = sendmsg(socket, message, MSG_NOSIGNAL);
+    for (bool is_waiting = size > 0; is_waiting;) {
+        int64_t remaining_milliseconds = (deadline - picket_read_boot_time()) / 1000000;
+        poll(&(struct pollfd){socket, .events = POLLIN}, 1, MAX(remaining_milliseconds, 0));
+        size = picket_receive_packet(socket, error, TEXT_CAPACITY - 1, descriptors,
+                                     MAX_DESCRIPTOR_COUNT);
+        is_waiting = size < 0 && errno == EAGAIN && remaining_milliseconds > 0;
+    }
+    error[MAX(size, 0)] = '\0';
+    errno = errno == EAGAIN ? ETIMEDOUT : errno;
+    return size < 0 && (errno == ECONNRESET || errno == EPIPE) ? 0 : size;
+}
+
+// Proves that this process can read its key. error has the agent's list of paths, and the result is
+// that of exchange_packets. A file that cannot be opened counts as an error text of the agent.
+static int present_credentials(int socket, int64_t deadline, int *descriptors, char *error) {
+    _Alignas(struct cmsghdr) char control[CMSG_SPACE(CREDENTIAL_COUNT * sizeof(int))] = {0};
+    struct msghdr message = {.msg_iov = &(struct iovec){"", 1},
+                             .msg_iovlen = 1,
+                             .msg_control = control,
+                             .msg_controllen = sizeof control};
+    struct cmsghdr *header = CMSG_FIRSTHDR(&message);
+    *header = (struct cmsghdr){.cmsg_len = CMSG_LEN(CREDENTIAL_COUNT * sizeof(int)),
+                               .cmsg_level = SOL_SOCKET,
+                               .cmsg_type = SCM_RIGHTS};
+    int *files = (int *)CMSG_DATA(header), count = 0, size = 1;
+    char *path = error + 1;
+    for (; count < CREDENTIAL_COUNT; count++, path += strlen(path) + 1) {
+        if ((files[count] = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) {
+            break;
+        }
+    }
+    if (count == CREDENTIAL_COUNT) {
+        size = exchange_packets(socket, &message, deadline, descriptors, error);
+    } else {
+        char failed_path[512];
+        snprintf(failed_path, sizeof failed_path, "%.511s", path);
+        (void)FAIL("load the credentials: open %s: %m", failed_path);
+    }
+    while (count > 0) {
+        close(files[--count]);
+    }
+    return size;
+}
+
 static attempt_result request_session(picket_session *session, const struct sockaddr_un *address,
-                                      char *error) {
+                                      int64_t deadline, char *error) {
     struct stat config;
     if (stat(session->config_path, &config) != 0) {
         return FAIL("load %s: %m", session->config_path);
     }
-    struct timeval timeout = {.tv_sec = AGENT_TIMEOUT_SECONDS};
     struct ucred peer;
-    int descriptor = session->socket = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+    int descriptor = session->socket =
+        socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
     if (descriptor < 0 ||
-        setsockopt(descriptor, SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout) != 0 ||
         connect(descriptor, (const struct sockaddr *)address, sizeof *address) != 0 ||
         getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) != 0) {
-        return errno == ENOENT || errno == ECONNREFUSED
+        return errno == ENOENT || errno == ECONNREFUSED || errno == EAGAIN
                    ? AGENT_ABSENT
                    : FAIL("connect to the agent at %s: %m", address->sun_path);
     }
@@ -148,24 +199,23 @@ static attempt_result request_session(picket_session *session, const struct sock
     struct iovec parts[] = {{&request, sizeof request},
                             {(char *)session->config_path, strlen(session->config_path)}};
     int descriptors[MAX_DESCRIPTOR_COUNT] = {-1};
-    int size =
-        sendmsg(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
-    if (size > 0) {
-        size = picket_receive_packet(descriptor, error, TEXT_CAPACITY - 1, descriptors,
-                                     MAX_DESCRIPTOR_COUNT);
+    int size = exchange_packets(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2},
+                                deadline, descriptors, error);
+    int64_t send_time = picket_read_boot_time();
+    if (size > 0 && error[0] == '\0') {
+        size = present_credentials(descriptor, deadline, descriptors, error);
     }
     if (size <= 0) {
-        return size == 0 || errno == ECONNRESET || errno == EPIPE
-                   ? AGENT_ABSENT
-                   : FAIL("no answer from the agent at %s: %m", address->sun_path);
+        return size == 0 ? AGENT_ABSENT
+                         : FAIL("no answer from the agent at %s: %m", address->sun_path);
     }
-    error[size] = '\0';
     memcpy(&session->reply, error, sizeof session->reply);
+    session->clock_offset = session->reply.boot_time - send_time;
     return descriptors[0] < 0 ? ATTEMPT_FAILED : map_session(session, descriptors, error);
 }
 
 // After a failure too, the caller frees the descriptors and the mappings of session.
-bool picket_connect_agent(picket_session *session, char *error) {
+bool picket_connect_agent(picket_session *session, int64_t deadline, char *error) {
     struct sockaddr_un address = {.sun_family = AF_UNIX};
     const char *directory = getenv("PICKET_AGENT_DIRECTORY");
     const size_t max_size = sizeof address.sun_path - sizeof "/agent.socket";
@@ -179,7 +229,7 @@ bool picket_connect_agent(picket_session *session, char *error) {
             directory, max_size);
     }
     for (int attempt = 1;; attempt++) {
-        attempt_result result = request_session(session, &address, error);
+        attempt_result result = request_session(session, &address, deadline, error);
         if (result != AGENT_ABSENT) {
             return result;
         }
@@ -190,5 +240,8 @@ bool picket_connect_agent(picket_session *session, char *error) {
         if (!start_agent(error)) {
             return false;
         }
+        // The start has its own timeout, and may have waited for the exit of the previous agent.
+        deadline =
+            MAX(deadline, picket_read_boot_time() + MIN_ANSWER_MILLISECONDS * INT64_C(1000000));
     }
 }

@@ -128,6 +128,7 @@ bool picket_may_bypass_engine(const picket_file *file) {
 
 // Is picket_may_bypass_engine for a call that needs the lease.
 bool picket_has_lease(const picket_file *file) {
+    int64_t clock_offset = file->channel != NULL ? file->channel->session->clock_offset : 0;
     return picket_may_bypass_engine(file) &&
-           picket_read_boot_time() < LOAD(file->shared->volume.lease_deadline);
+           picket_read_boot_time() + clock_offset < LOAD(file->shared->volume.lease_deadline);
 }

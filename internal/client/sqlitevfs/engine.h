@@ -119,7 +119,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 90679982,
+    AGENT_VERSION = 150257973,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -283,8 +283,9 @@ _Static_assert(sizeof(picket_session_request) == 24, "expected the size in Go");
 typedef struct {
     int64_t cache_size;
     int64_t cache_index_offset;
+    int64_t boot_time;
 } picket_session_reply;
-_Static_assert(sizeof(picket_session_reply) == 16, "expected the size in Go");
+_Static_assert(sizeof(picket_session_reply) == 24, "expected the size in Go");
 
 typedef struct {
     uint32_t status;

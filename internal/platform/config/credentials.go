@@ -22,6 +22,22 @@ type Credentials struct {
 	AuthorityFile   string `json:"authority_file"`
 	CertificateFile string `json:"certificate_file"`
 	KeyFile         string `json:"key_file"`
+	// Supplied, unless it is nil, replaces the content of the files.
+	Supplied *SuppliedCredentials `json:"-"`
+}
+
+// SuppliedCredentials are credentials that another process has read.
+type SuppliedCredentials struct {
+	AuthorityPEM []byte
+	// GetCertificate is called for each handshake. Its result has a Leaf.
+	GetCertificate func() *tls.Certificate
+}
+
+func (c Credentials) readAuthority() ([]byte, error) {
+	if c.Supplied != nil {
+		return c.Supplied.AuthorityPEM, nil
+	}
+	return os.ReadFile(c.AuthorityFile)
 }
 
 // GetPaths implements PathHolder.
@@ -74,7 +90,7 @@ func (c Credentials) LoadPeer() (transport.Peer, error) {
 // LoadClusterID returns a hash of the first certificate in the authority file,
 // so that neither line endings nor further authorities change it.
 func (c Credentials) LoadClusterID() (string, error) {
-	authorityPEM, err := os.ReadFile(c.AuthorityFile)
+	authorityPEM, err := c.readAuthority()
 	if err != nil {
 		return "", fmt.Errorf("load authority_file: %w", err)
 	}
@@ -89,7 +105,7 @@ func (c Credentials) LoadClusterID() (string, error) {
 // Every handshake reads the certificate and key again, so that a renewal needs
 // no restart. The authority is read once. Package transport enforces the result of LoadRevocations.
 func (c Credentials) LoadTLS() (*tls.Config, error) {
-	authorityPEM, err := os.ReadFile(c.AuthorityFile)
+	authorityPEM, err := c.readAuthority()
 	if err != nil {
 		return nil, fmt.Errorf("load authority_file: %w", err)
 	}
@@ -113,7 +129,7 @@ func (c Credentials) LoadTLS() (*tls.Config, error) {
 
 // LoadRevocations returns a list that starts with the revocations in the authority file.
 func (c Credentials) LoadRevocations() (*security.RevocationList, error) {
-	authorityPEM, err := os.ReadFile(c.AuthorityFile)
+	authorityPEM, err := c.readAuthority()
 	if err != nil {
 		return nil, fmt.Errorf("load authority_file: %w", err)
 	}
@@ -148,6 +164,9 @@ type certificateLoader struct {
 // loadCertificate returns the cached certificate while the files are invalid,
 // as they are when a renewal has replaced only one of them.
 func (l *certificateLoader) loadCertificate() (*tls.Certificate, error) {
+	if supplied := l.credentials.Supplied; supplied != nil {
+		return supplied.GetCertificate(), nil
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err := l.reloadLocked(); err != nil && l.certificate == nil {

@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/client/engine"
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/transport/security"
+)
+
+const maxCredentialFileSize = 16 << 20
+
+// receiveCredentials lets the worker open its own files. In its mount namespace, their paths can name other files than in the agent's.
+func receiveCredentials(socket *net.UnixConn, paths config.Credentials) (credentials engine.WorkerCredentials, err error) {
+	request := fmt.Appendf(nil, "\x00%s\x00%s\x00%s\x00", paths.AuthorityFile, paths.CertificateFile, paths.KeyFile)
+	if len(request) >= engineabi.TextCapacity {
+		return credentials, fmt.Errorf("the paths of the credentials have %d bytes, expected fewer than %d with share=host", len(request), engineabi.TextCapacity)
+	}
+	if _, err := socket.Write(request); err != nil {
+		return credentials, err
+	}
+	files, err := receiveFiles(socket, paths.AuthorityFile, paths.CertificateFile, paths.KeyFile)
+	defer func() {
+		for _, file := range files {
+			err = errors.Join(err, file.Close())
+		}
+	}()
+	if err != nil {
+		return credentials, err
+	}
+	contents := make([][]byte, len(files))
+	for index, file := range files {
+		// Unlike Read, ReadAt fails for a pipe or a terminal instead of waiting.
+		if contents[index], err = io.ReadAll(io.NewSectionReader(file, 0, maxCredentialFileSize)); err != nil {
+			return credentials, fmt.Errorf("load the credentials: %w", err)
+		}
+	}
+	return engine.WorkerCredentials{
+		AuthorityPEM: contents[0], Pair: security.KeyPair{Certificate: contents[1], Key: contents[2]},
+		HasAgentFiles: isAtPath(files[1], paths.CertificateFile) && isAtPath(files[2], paths.KeyFile),
+	}, nil
+}
+
+// receiveFiles expects a packet with a descriptor for each of names. The caller closes the files, also after an error.
+func receiveFiles(socket *net.UnixConn, names ...string) (files []*os.File, err error) {
+	control := make([]byte, unix.CmsgSpace(4*len(names)))
+	_, size, _, _, err := socket.ReadMsgUnix(make([]byte, 1), control)
+	if err != nil {
+		return nil, err
+	}
+	messages, _ := unix.ParseSocketControlMessage(control[:size]) // The kernel has written them.
+	for _, message := range messages {
+		descriptors, _ := unix.ParseUnixRights(&message) // A message of another type has none.
+		for _, descriptor := range descriptors {
+			files = append(files, os.NewFile(uintptr(descriptor), names[len(files)%len(names)]))
+		}
+	}
+	if len(files) != len(names) {
+		return files, fmt.Errorf("the agent has received %d descriptors of credentials, expected %d: raise its RLIMIT_NOFILE (ulimit -n)", len(files), len(names))
+	}
+	return files, nil
+}
+
+// isAtPath reports whether path names file.
+func isAtPath(file *os.File, path string) bool {
+	own, _ := file.Stat()
+	current, err := os.Stat(path)
+	return err == nil && os.SameFile(own, current)
+}
