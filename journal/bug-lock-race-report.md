@@ -6,6 +6,7 @@ The accesses were ordered. One connection releases the write lock within its com
 The end of a callback usually orders the two, so the report needed the second connection to start before the first one's callback had returned.
 
 The engine now loads the lock word before it starts a transaction of the volume, and refuses a connection that the word does not name. In WAL mode, a stream of frames starts only after the same check.
+A first version applied that to the agent's workers too, and failed a writer whose lock table another worker had overwritten. There the engine's own record of the writer decides.
 The cost is one load for each write transaction.
 
 With a sleep of 2 ms after `releaseWriteLock` in `finishSerialCommit`, that test shows the report without the load.

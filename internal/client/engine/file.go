@@ -238,7 +238,8 @@ func (f *file) beginTransaction() error {
 		return errUnlocked
 	}
 	// The glue takes the lock with an atomic of C. Only this load shows the race detector that it follows the previous writer's release.
-	if lock := f.database.locks.Writer.Load(); lock == 0 || lock/engineabi.HolderUnit != f.state.Holder {
+	// Other processes can damage a worker's lock word, so admitWriter decides for it.
+	if lock := f.database.locks.Writer.Load(); f.worker == nil && (lock == 0 || lock/engineabi.HolderUnit != f.state.Holder) {
 		return fmt.Errorf("connection %d writes, but the lock word is %d: repeat the transaction", f.state.Holder, lock)
 	}
 	if err := f.admitWriter(); err != nil {

@@ -11,6 +11,9 @@ import (
 func FormatMetrics() string {
 	processRegistry.mutex.Lock()
 	managers := slices.Collect(maps.Values(processRegistry.managersByFingerprint))
+	for _, k := range processRegistry.keyrings {
+		managers = append(managers, k.manager)
+	}
 	processRegistry.mutex.Unlock()
 	var metrics activity.Metrics
 	for _, manager := range managers {
