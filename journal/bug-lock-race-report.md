@@ -10,3 +10,5 @@ A first version applied that to the agent's workers too, and failed a writer who
 The cost is one load for each write transaction.
 
 With a sleep of 2 ms after `releaseWriteLock` in `finishSerialCommit`, that test shows the report without the load.
+
+In the agent, `TestSharingUnderFaults` gave a similar report between a group and the next serial commit, which only an atomic in shared memory ordered. A transaction of the volume now starts under `commitMutex`.

@@ -211,6 +211,14 @@ func (d *Database) CheckLease() error {
 	return err
 }
 
+// beginTransaction requires that no commit is pending. In the agent, only the mutex shows the race detector
+// that it follows the last group: the detector ignores the atomics of shared memory.
+func (d *Database) beginTransaction() *volume.Transaction {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	return d.volume.Begin()
+}
+
 // commitLocked ends transaction. The caller holds commitMutex.
 func (d *Database) commitLocked(transaction *volume.Transaction) error {
 	defer transaction.Rollback()

@@ -248,7 +248,7 @@ func (f *file) beginTransaction() error {
 	if err := f.awaitPendingCommits(false); err != nil {
 		return err
 	}
-	f.transaction = f.database.volume.Begin()
+	f.transaction = f.database.beginTransaction()
 	return nil
 }
 

@@ -5,11 +5,11 @@ package engine
 // each page; see journal/client-commit-path.md. Any other use of the frames ends the stream.
 
 // streamFrame reports whether the stream has taken an appended frame. The first frame of a transaction starts a stream,
-// unless a group of commits may need the volume. Without the write lock it starts none, and checkWriter refuses the commit.
+// unless a group of commits or a settlement may need the volume. Without the write lock it starts none, and checkWriter refuses the commit.
 func (h *walHandle) streamFrame(page []byte, frameIndex int, pageIndex uint32) (isStreamed bool) {
-	if frameIndex == 0 && h.file.hasWriteLock() && !h.file.mayGroup() && !h.database.hasPendingCommits() {
+	if frameIndex == 0 && h.file.hasWriteLock() && !h.file.mayGroup() && !h.database.hasPendingCommits() && !h.file.isInterrupted() {
 		h.discardStream()
-		h.framePages, h.stream = h.framePages[:0], h.database.volume.Begin()
+		h.framePages, h.stream = h.framePages[:0], h.database.beginTransaction()
 	}
 	if h.stream == nil || frameIndex != len(h.framePages) || !h.stream.StreamBlock(page, int64(pageIndex)*h.pageSize) {
 		return false

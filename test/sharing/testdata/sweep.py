@@ -18,7 +18,7 @@ SCRIPTS = [
     ["BEGIN IMMEDIATE", INCREMENT, "COMMIT"],
     ["PRAGMA cache_size=2", "BEGIN IMMEDIATE", "SAVEPOINT inner", DAMAGE, "ROLLBACK TO inner", INCREMENT, "COMMIT"],
 ]
-ATTACHMENTS = {
+ATTACHMENTS: dict[str, list[str]] = {
     "none": [],
     "local": [f"ATTACH 'file:{LOCAL_DIRECTORY}/local?vfs=unix' AS other", "PRAGMA other.user_version=1"],
     "picket": [f"ATTACH 'file:{KIND}-other?vfs=picket&share=host' AS other", "PRAGMA other.user_version=1"],
