@@ -13,12 +13,12 @@ Every connection of a Node.js addon gets a rollback hook. The extension looks th
 For any other addon, and for one that a bundler has loaded with `process.dlopen`, the hook itself throws if a reset drops a commit after a row.
 
 In PHP, a hook around the built-in methods throws the error that `fetchAll()` has recorded, if a statement of a Picket database has ended within it.
-An exception from the VFS was rejected, because it would miss a commit that fails with `SQLITE_BUSY` or a constraint.
+That alone failed with `opcache.jit=function`, whose code bypasses the hook. There a failed read or a rollback within `fetchAll()` throws directly, without `errorInfo`.
 
 ## What remains
 
 From Node.js 22 on, V8 can clear the hook's exception in an iterator's `return()`. That concerns version 12 under `process.dlopen`, which was tested only on Node.js 20. An addon that runs SQLite in other threads gets no hook.
-PHP's JIT compiler was not tested. Code that it has compiled before the load may bypass the hook.
+Under PHP's JIT compiler, `fetchAll()` still drops an error of SQL itself, such as an overflow, as on a local file.
 
 ## Cost
 

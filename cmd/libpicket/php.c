@@ -10,6 +10,7 @@
 
 #include "caller.h"
 #include "connector.h"
+#include "failure.h"
 #include "host.h"
 
 // These have the layout of PHP 8.
@@ -101,14 +102,27 @@ static int record_statement_end(unsigned event, void *connection, void *statemen
     return 0;
 }
 
+static void throw_error(const char *message) {
+    void *class = CALL_HOST(void *, "php_pdo_get_exception", (void))();
+    CALL_HOST(void *, "zend_throw_exception", (void *, const char *, int64_t))(class, message, 0);
+}
+
+// Code that the JIT compiler has translated calls no hook, so this throws at the failure itself.
+static void check_unhooked_fetch(void) {
+    if (is_in_fetch_all() && picket_find_caller((abi_function)execute_and_check) == NULL) {
+        throw_error("the statement has failed before its last row");
+    }
+}
+
 // PDO also ignores the commit of a statement with unread rows, as after fetchColumn(). At the end
 // of the script nothing can catch an exception, which would then unwind SQLite's frames.
 static void handle_rollback(void *connection) {
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
     if (CALL_HOST(bool, "zend_is_executing", (void))() &&
-        picket_is_dropped_commit(connection, picket_find_copy(__builtin_return_address(0)))) {
-        void *class = CALL_HOST(void *, "php_pdo_get_exception", (void))();
-        CALL_HOST(void *, "zend_throw_exception", (void *, const char *, int64_t))
-        (class, DROPPED_COMMIT_MESSAGE, 0);
+        picket_is_dropped_commit(connection, slots)) {
+        throw_error(DROPPED_COMMIT_MESSAGE);
+    } else if (picket_has_database(connection, slots)) {
+        check_unhooked_fetch();
     }
 }
 
@@ -116,6 +130,7 @@ static void install_executor(void) {
     internal_executor **executor = FIND_HOST_SYMBOL("zend_execute_internal");
     next_executor = *executor != NULL ? *executor : FIND_HOST_SYMBOL("execute_internal");
     *executor = execute_and_check;
+    picket_notify_read_failure = check_unhooked_fetch;
 }
 
 // PHP 8 has added zend_call_known_function, and changed the parameters of the others.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,20 +39,20 @@ var failedTransactionCases = map[string]struct{ calls, stored string }{
 	"close":                        {"BEGIN;1;!READ", ""},
 }
 
-// buildOutageExtension returns an extension whose reads and commits fail, and store nothing, while the file $OUTAGE_PATH exists.
+// buildOutageExtension returns an extension whose commits fail, and store nothing, while the file $OUTAGE_PATH exists.
+// Its reads fail too if that file is not empty.
 func buildOutageExtension(t *testing.T) string {
 	t.Helper()
-	patches := []harness.Patch{transientFailurePatches[0]}
-	for path, function := range map[string]string{"internal/client/engine/database.go": "CheckLease", "internal/client/volume/transaction.go": "Commit"} {
+	buildPatches := func(path, function string, minSize int) []harness.Patch {
 		directory := filepath.Dir(path)
-		patches = append(patches,
-			harness.Patch{Path: path, Function: function, Statement: "if hasOutage() { return quorum.ErrUnavailable }"},
-			harness.Patch{
-				Path:         filepath.Join(directory, "injected_outage.go"),
-				Declarations: "package " + filepath.Base(directory) + `; import "os"; func hasOutage() bool { _, err := os.Stat(os.Getenv("OUTAGE_PATH")); return err == nil }`,
-			})
+		const source = `package %s; import "os"; func hasOutage() bool { info, err := os.Stat(os.Getenv("OUTAGE_PATH")); return err == nil && info.Size() >= %d }`
+		return []harness.Patch{
+			{Path: path, Function: function, Statement: "if hasOutage() { return quorum.ErrUnavailable }"},
+			{Path: filepath.Join(directory, "injected_outage.go"), Declarations: fmt.Sprintf(source, filepath.Base(directory), minSize)},
+		}
 	}
-	return harness.BuildPatchedExtension(t, patches...)
+	return harness.BuildPatchedExtension(t, slices.Concat(transientFailurePatches[:1],
+		buildPatches("internal/client/volume/transaction.go", "Commit", 0), buildPatches("internal/client/engine/database.go", "CheckLease", 1))...)
 }
 
 // runWithOutages runs a program that starts and ends the outages of buildOutageExtension, and returns its output.

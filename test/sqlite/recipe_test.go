@@ -39,9 +39,6 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 			}
 			return []string{harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-cp", strings.Join(jarPaths, ":"), getScriptPath("Outages.java"), extensionPath, uri + "&reacquire=1"}
 		},
-		"PHP": func(t *testing.T, uri string) []string {
-			return []string{harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), getScriptPath("outages.php"), uri}
-		},
 		"Ruby": func(t *testing.T, uri string) []string {
 			return []string{harness.RequireTool(t, "ruby"), getScriptPath("outages.rb"), extensionPath, uri}
 		},
@@ -51,6 +48,15 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 		"Python3.15": func(t *testing.T, uri string) []string {
 			return []string{requireInstalledPath(t, "bin/python3.15/bin/python"), getScriptPath("outages.py"), extensionPath, uri}
 		},
+	}
+	for name, usesJIT := range map[string]string{"PHP": "0", "PHP-JIT": "1"} {
+		commands[name] = func(t *testing.T, uri string) []string {
+			return []string{
+				harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath),
+				"-d", "opcache.enable_cli=" + usesJIT, "-d", "opcache.jit=function", "-d", "opcache.jit_buffer_size=16M", "-d", "opcache.file_update_protection=0",
+				getScriptPath("outages.php"), uri,
+			}
+		}
 	}
 	for _, loader := range []string{"require", "dlopen"} {
 		commands["better-sqlite3-12-"+loader] = func(t *testing.T, uri string) []string {

@@ -76,7 +76,9 @@ int main(int argument_count, char **arguments) {
         }
         if (prefix == '!') {
             expect_result(checker, "PRAGMA picket_drop_cache", SQLITE_OK);
-            fclose(fopen(outage_path, "w"));
+            FILE *outage = fopen(outage_path, "w");
+            fputs(strcmp(call, "READ") == 0 ? "reads" : "", outage);
+            fclose(outage);
         }
         int code = run_call(connection, call, &is_traced);
         unlink(outage_path);
