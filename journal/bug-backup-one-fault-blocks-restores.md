@@ -15,4 +15,4 @@ Delaying the deletion of bundles was rejected, because a service repeats a write
 
 **Cost.** One more object for each regrouping, for a day. A restore into a cluster reads the directories of the segments twice.
 
-**Tests.** `TestRepeatedMarkerAndUnreadableBundleBlockNoRestore` and `TestFalseAbsenceNeitherShortensARestoreNorMisleadsAPrune`.
+**Tests.** `TestRepeatedMarkerAndUnreadableBundleBlockNoRestore`, `TestFalseAbsenceNeitherShortensARestoreNorMisleadsAPrune`, `TestSuperuserGivesNewFilesToTheOwnerOfTheBackup` and `TestMaxSizeIncludesGrowthInTheLog`.

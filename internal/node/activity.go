@@ -43,10 +43,10 @@ func (n *Node) answerReportRequest(peer *transport.Peer, request *wire.GetNodeRe
 	return &report
 }
 
-func (n *Node) addBackupService(peer *transport.Peer, request *wire.AnnounceBackup, uptime time.Duration) (*wire.Revocations, error) {
+func (n *Node) addBackupService(peer *transport.Peer, isRevoked func() bool, request *wire.AnnounceBackup, uptime time.Duration) (*wire.Revocations, error) {
 	revocations := &wire.Revocations{}
 	if encode := n.options.EncodeRevocations; encode != nil {
 		revocations.Encoded = encode(peer.NamePrefix)
 	}
-	return revocations, n.backupServices.AddService(peer, request.Service, uptime)
+	return revocations, n.backupServices.AddService(peer, isRevoked, request.Service, uptime)
 }

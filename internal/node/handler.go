@@ -107,7 +107,8 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.ReportActivity:
 		c.queueReply(nil, n.clientReports.AddReport(peer, request, len(n.clusterMap.Load().Nodes)))
 	case *wire.AnnounceBackup:
-		c.replyInBackground(func() (wire.Message, error) { return n.addBackupService(peer, request, c.startUptime) })
+		isRevoked := transport.NewRevocationCheck(c.responder)
+		c.replyInBackground(func() (wire.Message, error) { return n.addBackupService(peer, isRevoked, request, c.startUptime) })
 	case *wire.ListBackupServices:
 		c.queueReply(n.backupServices.ListServices(peer, c.startUptime), nil)
 	case *wire.GetLatencies:

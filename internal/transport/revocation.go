@@ -142,3 +142,13 @@ func (s *stream) markAnnounced(encoded []byte) bool {
 	previous := s.announced.Swap(&encoded)
 	return len(encoded) > 0 && (previous == nil || !slices.Equal(*previous, encoded))
 }
+
+// NewRevocationCheck returns a function that reports whether the certificate of the sender of a request is revoked, also after its connection has ended.
+func NewRevocationCheck(responder Responder) (isRevoked func() bool) {
+	call, hasConnection := responder.(*serverCall)
+	if !hasConnection {
+		return func() bool { return false }
+	}
+	revocations, certificate := call.connection.server.revocations, call.connection.certificate
+	return func() bool { return revocations.CheckCertificate(certificate) != nil }
+}

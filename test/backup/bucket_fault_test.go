@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -303,4 +304,22 @@ func TestLagIsUnknownUntilEachDatabaseIsCompared(t *testing.T) {
 	close(release)
 	running.waitUntilCurrent()
 	require.NoError(t, s.checkRestore(s.server.intactURL))
+}
+
+func TestSuperuserGivesNewFilesToTheOwnerOfTheBackup(t *testing.T) {
+	t.Parallel()
+	const ownerID = 65534
+	directory := t.TempDir()
+	objects, err := bucket.Open("file://" + directory)
+	require.NoError(t, err)
+	require.NoError(t, objects.CreateObject(t.Context(), "picket-backup", nil))
+	if err := os.Chown(filepath.Join(directory, "picket-backup"), ownerID, ownerID); err != nil {
+		t.Skipf("only the superuser can change an owner: %v", err)
+	}
+	require.NoError(t, objects.CreateObject(t.Context(), "a/b/c", nil))
+	for _, key := range []string{"a", "a/b", "a/b/c"} {
+		info, err := os.Stat(filepath.Join(directory, key))
+		require.NoError(t, err)
+		require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid, key)
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 	"github.com/pumice-fleetworks/picket/internal/transport/security"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 type interval struct {
@@ -95,20 +96,24 @@ func TestLogOfEachKindOfOwnerOutlastsTheCluster(t *testing.T) {
 	s.expectStatuses(s.runBackup("restore", "--all"), "orders skipped")
 }
 
+// copyClientConfig returns the path of a configuration with its own copy of the certificate, because a revocation renews the original files.
+func (s *site) copyClientConfig(name string) string {
+	client, err := config.LoadClient(filepath.Join(s.Directory, name+".json"))
+	require.NoError(s.t, err)
+	pair, err := security.ReadKeyPair(client.CertificateFile, client.KeyFile)
+	require.NoError(s.t, err)
+	client.CertificateFile, client.KeyFile = filepath.Join(s.t.TempDir(), "certificate"), filepath.Join(s.t.TempDir(), "key")
+	require.NoError(s.t, pair.Save(client.CertificateFile, client.KeyFile))
+	return s.SaveClientConfig(client)
+}
+
 func TestServiceRefusesARevokedCertificate(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.MustRunPicket("cluster", "add-client", "--dir", s.Directory, "shop", "--prefix", "shop/")
 	s.startService()
 	services := s.waitForAnnouncements()
-	// The revocation renews the original files.
-	shop, err := config.LoadClient(filepath.Join(s.Directory, "shop.json"))
-	require.NoError(t, err)
-	pair, err := security.ReadKeyPair(shop.CertificateFile, shop.KeyFile)
-	require.NoError(t, err)
-	shop.CertificateFile, shop.KeyFile = filepath.Join(t.TempDir(), "certificate"), filepath.Join(t.TempDir(), "key")
-	require.NoError(t, pair.Save(shop.CertificateFile, shop.KeyFile))
-	network := s.ConnectNetwork(s.SaveClientConfig(shop))
+	network := s.ConnectNetwork(s.copyClientConfig("shop"))
 	forwardLogs := func(logs ...wire.ForwardedLog) error {
 		endpoint := transport.Endpoint{Address: services[0].Address, ServerName: services[0].Identity}
 		_, err := transport.Call(t.Context(), network, endpoint, transport.ClassBulk, &wire.ForwardRecords{Logs: logs})
@@ -215,4 +220,51 @@ func TestRandomTimesOfALoggedHistoryRestoreTheRecordedStates(t *testing.T) {
 	}
 	t.Logf("%d distinct states of %d, in %d intervals", len(restoredHashes), len(changes), len(intervals))
 	s.runBackup("verify")
+}
+
+func TestNodesDoNotNameARevokedService(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.MustRunPicket("cluster", "add-client", "--dir", s.Directory, "offsite")
+	s.startService("--config", s.copyClientConfig("offsite"))
+	require.NotEmpty(t, s.waitForAnnouncements()[0].Identity)
+	s.MustRunPicket("cluster", "revoke", "--dir", s.Directory, "offsite")
+	for _, node := range s.ListNodes() {
+		for _, listed := range harness.Fetch[*wire.BackupServiceList](node, &wire.ListBackupServices{}).Services {
+			require.Empty(t, listed.Identity)
+		}
+	}
+}
+
+// No service gets a large transaction, or the commits of a process that exits while none runs.
+func TestLogHasEveryCommit(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	running := s.startService()
+	running.waitUntilCurrent()
+	commitAndExit := func(statement string) {
+		owner := s.StartClient(harness.Driver, "orders")
+		owner.MustExecute(statement)
+		owner.MustClose()
+		owner.Kill()
+	}
+	expectGap := func(description, statement string, resumeService func()) {
+		commitAndExit(statement)
+		expected, flag := s.hashDatabase("orders"), formatTimeFlag(time.Now().Add(wire.ForwardInterval))
+		// The service can make no point of that state before the next commit.
+		time.Sleep(wire.ForwardInterval)
+		commitAndExit(insertRows(1))
+		resumeService()
+		s.waitUntilRestorable()
+		var violation error
+		if hashFile(t, s.restoreFile(flag)) != expected {
+			violation = errors.New("a restore to a time after the commit lacks it")
+		}
+		knownbug.ExpectFailure(t, description, violation)
+	}
+	require.NoError(t, running.Process.Signal(syscall.SIGSTOP))
+	expectGap("a large transaction leaves a gap in the backup", insertRows(5000), func() { require.NoError(t, running.Process.Signal(syscall.SIGCONT)) })
+	running.stop()
+	expectGap("a process that exits during a restart of the backup service leaves a gap", insertRows(1), func() { s.startService() })
 }

@@ -104,3 +104,17 @@ func TestOnlyARollbackOrAForkCountsAsALoss(t *testing.T) {
 		})
 	}
 }
+
+func TestMaxSizeIncludesGrowthInTheLog(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		for pointSize := f.database.position.Size; f.database.position.Size <= pointSize; {
+			f.storeBundle(f.commitRecords(1))
+		}
+		state, err := f.series.NewLogReader().FindState(f.Context(), f.series, nil)
+		require.NoError(f, err)
+		maxSize, err := state.FindMaxSize(f.Context())
+		require.NoError(f, err)
+		require.Equal(f, f.database.position.Size, maxSize)
+	})
+}

@@ -14,8 +14,8 @@ import (
 
 const (
 	retryDelay = 250 * time.Millisecond
-	// retryTimeout is the time after which a destination whose requests fail drops its records.
-	retryTimeout = 15 * time.Second
+	// retryTimeout is the time for which records wait for a service that fails or is not listed, as during its restart.
+	retryTimeout = time.Minute
 )
 
 // destination holds the batches for one service.
@@ -25,12 +25,16 @@ type destination struct {
 	peer      transport.Peer
 	// clockOffset is an upper bound of the service's clock minus the client's at offsetTime, or 0. Only the sender uses both.
 	clockOffset, offsetTime time.Duration
+	// failureTime is zero, or the start of the first request since the latest that has succeeded. Only the sender uses it.
+	failureTime time.Time
 
 	mutex     sync.Mutex
 	address   string
 	batches   []batch
 	size      int
 	isSending bool
+	// isSuspended says that no node lists the service, so that it gets no request.
+	isSuspended bool
 }
 
 // acceptsName also keeps a database's content from a service whose certificate could not read it.
@@ -46,7 +50,7 @@ func (d *destination) tryUpdateAddress(service wire.BackupService) bool {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.address = address
+	d.address, d.isSuspended = address, false
 	return true
 }
 
@@ -65,18 +69,43 @@ func (d *destination) addBatches(batches []batch) {
 	}
 }
 
-// dropBatches leaves those of the request in flight.
-func (d *destination) dropBatches() {
+// returnBatches undoes takeBatches.
+func (d *destination) returnBatches(batches []batch) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	releaseBatches(d.batches)
-	d.batches, d.size = nil, 0
+	for _, returned := range batches {
+		d.size += returned.size
+	}
+	d.batches = slices.Concat(batches, d.batches)
+}
+
+// removeBatches returns all but those of the request in flight. The caller must release them.
+func (d *destination) removeBatches() (batches []batch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	batches, d.batches, d.size = d.batches, nil, 0
+	return batches
+}
+
+func (d *destination) dropBatches() { releaseBatches(d.removeBatches()) }
+
+func (d *destination) suspendSending() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isSuspended = true
+}
+
+// hasWork reports whether d has batches, or may get back those of a request.
+func (d *destination) hasWork() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.batches) > 0 || d.isSending
 }
 
 func (d *destination) startSending() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.batches) > 0 && !d.isSending {
+	if len(d.batches) > 0 && !d.isSending && !d.isSuspended {
 		d.isSending = true
 		d.forwarder.startTask(d.runSender)
 	}
@@ -87,7 +116,7 @@ func (d *destination) takeBatches() (batches []batch) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	count, size := 0, 0
-	for ; count < len(d.batches) && (count == 0 || size+d.batches[count].size <= maxRequestSize); count++ {
+	for ; count < len(d.batches) && !d.isSuspended && (count == 0 || size+d.batches[count].size <= maxRequestSize); count++ {
 		size += d.batches[count].size
 	}
 	batches = slices.Clone(d.batches[:count])
@@ -102,18 +131,26 @@ func (d *destination) runSender() {
 		for index, sent := range batches {
 			request.Logs[index] = sent.ForwardedLog
 		}
-		for deadline := time.Now().Add(retryTimeout); ; {
-			err := d.sendRequest(request)
-			if err == nil || clock.Sleep(client.GetContext(), retryDelay) != nil {
-				break
-			}
-			if time.Now().After(deadline) {
-				client.Logger.Warn("cannot forward records to a backup service, which will copy the changed blocks instead", "service", d.service.Member, "error", err)
-				d.dropBatches()
-				break
-			}
+		startTime := time.Now()
+		err := d.sendRequest(request)
+		// The failures before a pause say nothing about these records.
+		if err == nil || startTime.Sub(d.failureTime) > 2*retryTimeout {
+			d.failureTime = time.Time{}
 		}
-		releaseBatches(batches)
+		if err == nil {
+			releaseBatches(batches)
+			continue
+		}
+		if d.returnBatches(batches); d.failureTime.IsZero() {
+			d.failureTime = startTime
+		}
+		if clock.Sleep(client.GetContext(), retryDelay) != nil {
+			d.dropBatches()
+		} else if time.Since(d.failureTime) > retryTimeout {
+			client.Logger.Warn("cannot forward records to a backup service, which will copy the changed blocks instead", "service", d.service.Member, "error", err)
+			d.dropBatches()
+			d.failureTime = time.Time{}
+		}
 	}
 }
 

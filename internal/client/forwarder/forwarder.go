@@ -43,9 +43,14 @@ type Forwarder struct {
 	readyQueues   []*Queue
 	isDispatching bool
 
-	// Only the dispatcher uses destinations, and listTime, at which a node has last listed any.
+	// Only the dispatcher uses the remaining fields.
 	destinations []*destination
-	listTime     time.Time
+	// retired has the removed destinations that still have batches or a request in flight.
+	retired []*destination
+	// listTime is when a node has last listed a service, and requestTime when the nodes were last asked.
+	listTime, requestTime time.Time
+	// suspensionTime is zero, or the time since which destinations only collects records.
+	suspensionTime time.Time
 }
 
 // New returns the forwarder of client.
@@ -71,12 +76,14 @@ func (f *Forwarder) addReadyQueue(queue *Queue) {
 	}
 }
 
-func (f *Forwarder) takeReadyQueues() (queues []*Queue) {
+// takeReadyQueues ends the dispatcher if neither a queue nor a destination has records.
+func (f *Forwarder) takeReadyQueues() (queues []*Queue, isDispatching bool) {
+	hasWork := len(f.retired) > 0 || slices.ContainsFunc(f.destinations, (*destination).hasWork)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	queues, f.readyQueues = f.readyQueues, nil
-	f.isDispatching = len(queues) > 0
-	return queues
+	f.isDispatching = len(queues) > 0 || hasWork
+	return queues, f.isDispatching
 }
 
 // runDispatcher returns after an interval without records.
@@ -88,15 +95,16 @@ func (f *Forwarder) runDispatcher() {
 		case <-f.client.GetContext().Done():
 			return
 		}
-		queues := f.takeReadyQueues()
-		if len(queues) == 0 {
+		queues, isDispatching := f.takeReadyQueues()
+		if !isDispatching {
 			return
 		}
-		if time.Since(f.listTime) >= wire.AnnouncementInterval {
+		if time.Since(f.listTime) >= wire.AnnouncementInterval && (len(queues) > 0 || time.Since(f.requestTime) >= retryDelay) {
 			f.updateDestinations()
 		}
+		f.retired = slices.DeleteFunc(f.retired, f.redirectBatches)
 		for _, queue := range queues {
-			f.dispatchBatches(queue)
+			dispatchBatches(f.destinations, queue.name, queue.takeBatches())
 		}
 		f.dropExcessBatches()
 		for _, d := range f.destinations {
@@ -106,13 +114,15 @@ func (f *Forwarder) runDispatcher() {
 }
 
 // updateDestinations keeps the known services if a node fails, and for a while if the nodes have none, as after their restart.
+// It then keeps only their records, in case the services restart.
 func (f *Forwarder) updateDestinations() {
 	services, err := f.fetchServices()
-	if len(services) > 0 {
+	if f.requestTime = time.Now(); len(services) > 0 {
 		f.listTime = time.Now()
-	} else if f.client.BackupNode.Store(0); err != nil || time.Since(f.listTime) < wire.AnnouncementLifetime {
+	} else if f.client.BackupNode.Store(0); err != nil || time.Since(f.listTime) < wire.AnnouncementLifetime || f.trySuspendDestinations() {
 		return
 	}
+	f.suspensionTime = time.Time{}
 	previous := f.destinations
 	f.destinations = nil
 	for _, service := range services {
@@ -124,10 +134,31 @@ func (f *Forwarder) updateDestinations() {
 		}
 	}
 	for _, removed := range previous {
-		removed.dropBatches()
+		removed.suspendSending()
+		f.retired = append(f.retired, removed)
 	}
 	slices.SortStableFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.service.Group, b.service.Group) })
 	f.hasServices.Store(len(f.destinations) > 0)
+}
+
+// trySuspendDestinations reports whether their records may still wait.
+func (f *Forwarder) trySuspendDestinations() bool {
+	if f.suspensionTime.IsZero() {
+		f.suspensionTime = time.Now()
+	}
+	for _, d := range f.destinations {
+		d.suspendSending()
+	}
+	return len(f.destinations) > 0 && time.Since(f.suspensionTime) < retryTimeout
+}
+
+// redirectBatches gives those of a removed destination to the other members of its group, and reports whether no more can follow.
+func (f *Forwarder) redirectBatches(removed *destination) bool {
+	members := slices.DeleteFunc(slices.Clone(f.destinations), func(d *destination) bool { return d.service.Group != removed.service.Group })
+	for _, redirected := range removed.removeBatches() {
+		dispatchBatches(members, redirected.Name, []batch{redirected})
+	}
+	return !removed.hasWork()
 }
 
 // fetchServices returns the first list that is not empty, from BackupNode or from the next nodes that are up.
@@ -162,16 +193,15 @@ func (f *Forwarder) fetchServices() (services []wire.BackupService, _ error) {
 	return nil, replies.AwaitSuccesses(ctx, len(nodes))
 }
 
-// dispatchBatches gives the records of queue to the member of each group that has the highest rank.
-func (f *Forwarder) dispatchBatches(queue *Queue) {
-	batches := queue.takeBatches()
+// dispatchBatches gives the batches of one database to the member of each group that has the highest rank, and releases them.
+func dispatchBatches(destinations []*destination, name string, batches []batch) {
 	var chosen *destination
 	var chosenRank uint64
-	for index, d := range f.destinations {
-		if rank := wire.RankBackupMember(queue.name, d.service.Member); d.acceptsName(queue.name) && (chosen == nil || rank > chosenRank) {
+	for index, d := range destinations {
+		if rank := wire.RankBackupMember(name, d.service.Member); d.acceptsName(name) && (chosen == nil || rank > chosenRank) {
 			chosen, chosenRank = d, rank
 		}
-		if chosen != nil && (index+1 == len(f.destinations) || f.destinations[index+1].service.Group != d.service.Group) {
+		if chosen != nil && (index+1 == len(destinations) || destinations[index+1].service.Group != d.service.Group) {
 			chosen.addBatches(batches)
 			chosen = nil
 		}

@@ -103,7 +103,7 @@ func TestNothingIsQueuedOrSentWithoutAService(t *testing.T) {
 		advanceClock(wire.AnnouncementLifetime + time.Second)
 		network.services = nil
 		addRecord(queue, 2, 10)
-		advanceClock(time.Second)
+		advanceClock(retryTimeout + time.Second)
 		network.requestCount = 0
 		addRecord(queue, 3, 10)
 		require.Empty(t, queue.batches)
@@ -190,5 +190,44 @@ func TestRestartedServiceGetsTheRefusedRecords(t *testing.T) {
 		queue.StartFlush()
 		queue.AwaitFlush(t.Context())
 		require.Equal(t, []uint64{1, 2}, network.lsns["restarted orders"])
+	})
+}
+
+func (n *fakeNetwork) setServices(services ...wire.BackupService) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.services = services
+}
+
+func TestRecordsOutlastTheRestartOfAService(t *testing.T) {
+	for _, member := range []string{"0", "1"} {
+		t.Run(member, func(t *testing.T) {
+			runTest(t, []wire.BackupService{newService("g", "0", "full")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+				queue := f.NewQueue("orders")
+				addRecord(queue, 1, 10)
+				advanceClock(wire.AnnouncementLifetime)
+				network.setServices()
+				advanceClock(retryTimeout / 2)
+				addRecord(queue, 2, 10)
+				advanceClock(time.Second)
+				network.setServices(newService("g", member, "restarted"))
+				f.client.PostRequest(f.client.GetView(), 1, transport.ClassControl, &wire.Probe{})
+				advanceClock(time.Second)
+				require.Equal(t, []uint64{1, 2}, network.lsns["restarted orders"])
+				require.Zero(t, queue.unsentCount.Load())
+			})
+		})
+	}
+}
+
+func TestServiceWithoutAnIdentityGetsNoRecord(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		queue := f.NewQueue("orders")
+		addRecord(queue, 1, 10)
+		advanceClock(2 * wire.AnnouncementInterval)
+		network.setServices(wire.BackupService{Group: "g", Member: "0", Address: "first"})
+		addRecord(queue, 2, 10)
+		advanceClock(time.Hour)
+		require.Equal(t, []uint64{1}, network.lsns["first orders"])
 	})
 }

@@ -28,14 +28,20 @@ type BackupServices struct {
 
 type announcement struct {
 	wire.BackupService
-	expiry time.Duration
+	expiry    time.Duration
+	isRevoked func() bool
+}
+
+// isListed keeps a revoked service for as long as an owner can still send to it without a new listing.
+func (a announcement) isListed(now time.Duration) bool {
+	return now < a.expiry || now < a.expiry+wire.AnnouncementLifetime && a.isRevoked()
 }
 
 // HasService takes no lock.
 func (b *BackupServices) HasService(now time.Duration) bool { return int64(now) < b.lastExpiry.Load() }
 
 // AddService replaces the previous announcement of that member by peer.
-func (b *BackupServices) AddService(peer *transport.Peer, service wire.BackupService, now time.Duration) error {
+func (b *BackupServices) AddService(peer *transport.Peer, isRevoked func() bool, service wire.BackupService, now time.Duration) error {
 	if size := max(len(service.Group), len(service.Member), len(service.NamePrefix), len(service.Address)); size > wire.MaxNameSize {
 		return fmt.Errorf("%w: a field of the backup service has %d bytes, expected at most %d", wire.StatusInvalid, size, wire.MaxNameSize)
 	}
@@ -47,7 +53,7 @@ func (b *BackupServices) AddService(peer *transport.Peer, service wire.BackupSer
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.announcements = slices.DeleteFunc(b.announcements, func(a announcement) bool {
-		return a.expiry <= now || a.Identity == service.Identity && a.Group == service.Group && a.Member == service.Member
+		return !a.isListed(now) || a.Identity == service.Identity && a.Group == service.Group && a.Member == service.Member
 	})
 	identityCount := 0
 	for _, known := range b.announcements {
@@ -58,18 +64,22 @@ func (b *BackupServices) AddService(peer *transport.Peer, service wire.BackupSer
 	if len(b.announcements) >= maxServiceCount || identityCount >= maxServiceCountPerIdentity {
 		return fmt.Errorf("%w: a node lists at most %d backup services, and %d for one certificate", wire.StatusOverloaded, maxServiceCount, maxServiceCountPerIdentity)
 	}
-	b.announcements = append(b.announcements, announcement{service, now + wire.AnnouncementLifetime})
+	b.announcements = append(b.announcements, announcement{service, now + wire.AnnouncementLifetime, isRevoked})
 	b.lastExpiry.Store(int64(now + wire.AnnouncementLifetime))
 	return nil
 }
 
 // ListServices returns those whose announcements have not expired, except those of other tenants.
+// A revoked one has no identity, so that owners drop it at once. They would keep it for a while after an empty list.
 func (b *BackupServices) ListServices(peer *transport.Peer, now time.Duration) *wire.BackupServiceList {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	list := &wire.BackupServiceList{}
 	for _, known := range b.announcements {
-		if now < known.expiry && peer.CanAccessSome(known.NamePrefix) {
+		if known.isListed(now) && peer.CanAccessSome(known.NamePrefix) {
+			if known.isRevoked() {
+				known.Identity = ""
+			}
 			list.Services = append(list.Services, known.BackupService)
 		}
 	}
