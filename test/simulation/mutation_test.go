@@ -87,7 +87,7 @@ func listMutations() []mutation {
 			Path: "internal/client/shardclient/hint.go", Function: "ensureThirdCopy", Statement: "return nil",
 		}, "TestRuleHintsAreBounded", "expected three copies"},
 		{"omission of superseded hints", harness.Patch{
-			Path: "internal/node/repair/replay.go", Function: "isDeltaSuperseded", Statement: "return false, nil",
+			Path: "internal/node/shardstore/superseded.go", Function: "IsDeltaSuperseded", Statement: "return false, nil",
 		}, "TestPromiseHintsSurviveLossOfCurrentReplicas", "lost blocks"},
 		{"retention of hints", harness.Patch{
 			Path: "internal/node/hintstore/store.go", Function: "DropHints", Statement: "getObsoleteVersion = func(shardstore.Key) uint64 { return 1 << 60 }",

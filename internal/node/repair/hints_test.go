@@ -1,9 +1,12 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -29,5 +32,58 @@ func TestLostBlockWaitsForSilentHolderOfHint(t *testing.T) {
 		c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0)
 		time.Sleep(time.Minute)
 		c.requireIntactReplicas()
+	})
+}
+
+// writeHints gives node 4 the batch from version base to the latest.
+func (c *testCluster) writeHints(base uint64) {
+	for _, part := range c.CreateBatch(base, 30) {
+		c.requireSuccess(c.nodes[4].hints.WriteHint(&wire.Hint{Name: testKey.Name, Epoch: 1, Part: *part}))
+	}
+}
+
+// startWithHintOfLostBlock leaves replica 3 empty. The other two have lost block 7, and the unreachable node 4 has both versions as hints.
+func startWithHintOfLostBlock(t *testing.T) *testCluster {
+	c := startCluster(t, repair.Options{})
+	c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0, 4)
+	c.nodes[4].isUnreachable.Store(true)
+	synctest.Wait()
+	for base := range uint64(2) {
+		c.commitTo(100, 7, 1, 2)
+		c.writeHints(base)
+	}
+	c.corruptBlock(1, 7)
+	c.corruptBlock(2, 7)
+	return c
+}
+
+func (c *testCluster) requireRepairAfterHolderReturns() {
+	c.nodes[4].isUnreachable.Store(false)
+	c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0)
+	time.Sleep(time.Minute)
+	c.requireIntactReplicas()
+}
+
+func TestEmptyReplicaWaitsForSilentHolderOfHint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWithHintOfLostBlock(t)
+		time.Sleep(time.Minute)
+		state, _ := c.nodes[3].store.GetState(testKey)
+		require.Zero(t, state.AppliedLSN)
+		c.requireRepairAfterHolderReturns()
+	})
+}
+
+func TestHintsPatchABlockThatEveryReplicaHasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startWithHintOfLostBlock(t)
+		withLostNode := *c.clusterMap.Load()
+		withLostNode.Nodes = slices.Clone(withLostNode.Nodes)
+		withLostNode.GetNode(4).State = placement.NodeLost
+		c.clusterMap.Store(&withLostNode)
+		time.Sleep(time.Minute)
+		state, _ := c.nodes[3].store.GetState(testKey)
+		require.Equal(t, c.GetLSN(), state.AppliedLSN, "an empty replica does not wait for a lost node")
+		c.requireRepairAfterHolderReturns()
 	})
 }

@@ -188,6 +188,14 @@ func (s *groupInventory) hasAllHints() bool {
 	return s.isComplete() && !slices.ContainsFunc(s.listings, func(answer listing) bool { return !answer.isInspected })
 }
 
+// expectsFurtherHints reports whether a peer that is not lost has yet to list its hints. A group without a standby has none.
+func (s *groupInventory) expectsFurtherHints(clusterMap *placement.Map) bool {
+	return len(s.group.Members) > placement.ReplicaCount && slices.ContainsFunc(s.peers, func(peer placement.NodeID) bool {
+		answer := s.findListing(peer)
+		return (answer == nil || !answer.isInspected) && clusterMap.GetNode(peer).State != placement.NodeLost
+	})
+}
+
 // listUnreachableMembers returns the other members that are up and have not answered.
 func (s *groupInventory) listUnreachableMembers(clusterMap *placement.Map, self placement.NodeID) []placement.NodeID {
 	return slices.DeleteFunc(placement.ListNodes(s.group.Members), func(node placement.NodeID) bool {

@@ -187,5 +187,11 @@ func (r *Repairer) patchRange(ctx context.Context, t *task, block uint64) (isLos
 		}
 		isLostEverywhere = isLostEverywhere && (errors.Is(err, wire.StatusCorrupt) || source.version < t.version)
 	}
+	if r.hasCompleteHints(t) {
+		if err = r.patchFromHints(ctx, t, block); err == nil {
+			r.patchCount.Add(1)
+			return false, nil
+		}
+	}
 	return isLostEverywhere, err
 }

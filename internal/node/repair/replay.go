@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
@@ -24,12 +23,12 @@ func (r *Repairer) needsHints(t *task) bool {
 func (r *Repairer) replayHints(ctx context.Context, t *task) error {
 	for r.needsHints(t) {
 		state, _ := r.store.GetState(t.key)
-		index := slices.IndexFunc(t.hints.ranges, func(listed wire.HintRange) bool { return listed.AdvancesVersion(state.AppliedLSN) })
-		if index < 0 {
-			return fmt.Errorf("%w: no hint continues version %d", wire.StatusShardBehind, state.AppliedLSN)
+		holder, err := t.hints.findHolder(state.AppliedLSN)
+		if err != nil {
+			return err
 		}
-		if err := r.replayBatch(ctx, t.key, t.hints.nodes[index]); err != nil {
-			return fmt.Errorf("replay a hint of %s: %w", t.hints.nodes[index].ID.GetName(), err)
+		if err := r.replayBatch(ctx, t.key, holder); err != nil {
+			return fmt.Errorf("replay a hint of %s: %w", holder.ID.GetName(), err)
 		}
 	}
 	return nil
@@ -79,14 +78,25 @@ func (r *Repairer) replayNextBatch(ctx context.Context, t *task, version uint64)
 
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
 func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *placement.Node) error {
+	transfer := r.store.StartTransfer(key)
+	err := r.visitHintParts(ctx, key, source, transfer.GetRequest().Since, func(hint *wire.Hint) error {
+		return r.applyHint(ctx, transfer, hint, source.ID == r.options.NodeID)
+	})
+	if err == nil {
+		r.replayCount.Add(1)
+	}
+	return err
+}
+
+// visitHintParts passes each part of the batch of source that continues version to visit.
+func (r *Repairer) visitHintParts(ctx context.Context, key shardstore.Key, source *placement.Node, version uint64, visit func(*wire.Hint) error) error {
 	endCopy, err := r.options.BeginCopy(source.ID)
 	if err != nil {
 		return err
 	}
 	defer endCopy()
-	transfer := r.store.StartTransfer(key)
 	var streamID uint64
-	for request := (wire.ReadHint{Name: key.Name, Shard: key.Shard, Version: transfer.GetRequest().Since}); ctx.Err() == nil; request.PartIndex++ {
+	for request := (wire.ReadHint{Name: key.Name, Shard: key.Shard, Version: version}); ctx.Err() == nil; request.PartIndex++ {
 		hint, err := r.fetchHint(ctx, source, request)
 		if err != nil {
 			return err
@@ -96,11 +106,8 @@ func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *
 			return fmt.Errorf("%w: part %d is of batch %x, expected %x", wire.StatusOutOfSequence, part.Index, part.StreamID, streamID)
 		}
 		streamID = part.StreamID
-		if err := r.applyHint(ctx, transfer, hint, source.ID == r.options.NodeID); err != nil {
+		if err := visit(hint); err != nil || part.IsLast {
 			return err
-		} else if part.IsLast {
-			r.replayCount.Add(1)
-			return nil
 		}
 	}
 	return ctx.Err()
@@ -129,18 +136,22 @@ func (r *Repairer) fetchHint(ctx context.Context, source *placement.Node, reques
 	return transport.Fetch[*wire.Hint](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, &request)
 }
 
+// getHintState returns the state of a replica after the batch of hint.
+func getHintState(hint *wire.Hint) wire.ShardState {
+	part := &hint.Part
+	return wire.ShardState{Name: hint.Name, Shard: hint.Shard, Epoch: hint.Epoch, AppliedLSN: part.Target, MaxWrittenLSN: part.Target, BlockCount: part.BlockCount}
+}
+
 // convertHint omits the deltas of the blocks that an unfinished transfer or batch has already taken to a later version.
 func (r *Repairer) convertHint(key shardstore.Key, hint *wire.Hint) (*wire.ChangePage, error) {
 	part := &hint.Part
-	page := &wire.ChangePage{IsLastPage: part.IsLast, State: wire.ShardState{
-		Name: key.Name, Shard: key.Shard, Epoch: hint.Epoch, AppliedLSN: part.Target, MaxWrittenLSN: part.Target, BlockCount: part.BlockCount,
-	}}
+	page := &wire.ChangePage{IsLastPage: part.IsLast, State: getHintState(hint)}
 	state, _ := r.store.GetState(key)
 	for rest := part.Deltas; len(rest) > 0; {
 		block, following, err := delta.ParseBlock(rest)
 		isSuperseded := false
 		if err == nil && state.MaxWrittenLSN > part.Target && !block.IsWhole() {
-			isSuperseded, err = r.isDeltaSuperseded(key.Name, block)
+			isSuperseded, err = r.store.IsDeltaSuperseded(key, block, part.Target)
 		}
 		if err != nil {
 			return nil, err
@@ -150,14 +161,4 @@ func (r *Repairer) convertHint(key shardstore.Key, hint *wire.Hint) (*wire.Chang
 		}
 	}
 	return page, nil
-}
-
-// isDeltaSuperseded relies on a delta being right for any content up to its own version.
-func (r *Repairer) isDeltaSuperseded(name string, block delta.Block) (bool, error) {
-	stored, err := r.store.ReadBlocks(&wire.ReadBlocks{Route: wire.Route{Name: name}, FirstBlock: block.Index, BlockCount: 1, MaxVersion: math.MaxUint64})
-	if err != nil || stored.Checksums[0] == 0 {
-		return false, err
-	}
-	block.Apply(stored.Data)
-	return delta.ComputeChecksum(delta.GetSeed(name), block.Index, stored.Data) != block.Checksum, nil
 }

@@ -36,7 +36,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		r.dropObsoleteHints(clusterMap, inventory)
 		r.noteObsoleteCandidates(inventory, own)
 		if isHolder(inventory.group, r.options.NodeID) {
-			held, differences = append(held, inventory), append(differences, r.planRepairs(clusterMap.GetNode(r.options.NodeID), inventory, own))
+			held, differences = append(held, inventory), append(differences, r.planRepairs(clusterMap, inventory, own))
 		} else {
 			compactions, unhinted := r.planHintCompactions(inventory, own)
 			tasks = append(tasks, compactions...)
@@ -69,14 +69,16 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 	return interval
 }
 
-// planRepairs is compareShards for a group in which self is a holder.
-func (r *Repairer) planRepairs(self *placement.Node, inventory *groupInventory, own []wire.ShardState) []task {
-	hasAllHints := r.options.Hints.IsLoaded() && inventory.hasAllHints()
-	tasks := r.compareShards(inventory, own, r.collectHints(self, inventory))
+// planRepairs is compareShards for a group in which the node is a holder.
+func (r *Repairer) planRepairs(clusterMap *placement.Map, inventory *groupInventory, own []wire.ShardState) []task {
+	isLoaded := r.options.Hints.IsLoaded()
+	hasAllHints, hasReachableHints := isLoaded && inventory.hasAllHints(), isLoaded && !inventory.expectsFurtherHints(clusterMap)
+	tasks := r.compareShards(inventory, own, r.collectHints(clusterMap.GetNode(r.options.NodeID), inventory))
 	for index := range tasks {
-		// A lost block replaces the replica's older one, from which the hint of a silent peer could build it.
+		// A replica that has accepted a lost block no longer has the base on which the hint of a silent peer could build it.
+		// An empty replica adds a copy of all other blocks, so it does not wait for a peer that may never return.
 		state, _ := r.store.GetState(tasks[index].key)
-		tasks[index].acceptsLostBlocks = hasAllHints || state.AppliedLSN == 0
+		tasks[index].acceptsLostBlocks = hasAllHints || state.AppliedLSN == 0 && hasReachableHints
 	}
 	return tasks
 }

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -10,8 +11,8 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// comparedWindowCount is the number of windows whose checksums one request carries.
-const comparedWindowCount = 16
+// comparedWindowCount is the number of windows whose digests one request carries. The peer reads them while it delays the shard's writer.
+const comparedWindowCount = 4
 
 func (h *shard) hasBlocks() bool { return h.countSlots(h.getHeader().BlockCount) > 0 }
 
@@ -105,48 +106,46 @@ func (s *Store) visitStoredBlocks(shard *shard, slots []slot, visit func(index s
 	})
 }
 
-// listKnownChecksums returns wire.ReadChanges.KnownChecksums. After an error they are 0, and the peer sends every block.
-//
-// A table keeps the entries of the blocks that a truncation has removed. Those lie beyond the
-// relative's size, or anywhere if it is between two versions, in which case the blocks are verified.
-func (t *Transfer) listKnownChecksums() []uint64 {
+// listKnownDigests returns wire.ReadChanges.KnownDigests. After an error they are unknown, and the peer sends those blocks.
+// A page changes only blocks before the next request's first, so each block is read once.
+func (t *Transfer) listKnownDigests() []wire.BlockDigest {
 	shard := t.store.findShard(Key{t.request.Name, t.request.Shard})
 	if shard == nil {
 		return nil
 	}
 	first := shard.countSlots(t.request.FirstBlock)
 	blocks := span{first, max(min(first+comparedWindowCount*windowSize, shard.countSlots(t.source.BlockCount)), first)}
-	checksums := make([]uint64, blocks.getSize())
-	blocks.end = min(blocks.end, shard.countSlots(t.relative.BlockCount))
+	digests := make([]wire.BlockDigest, blocks.getSize())
+	blocks.first += slot(copy(digests, t.knownDigests[min(int(first-t.firstKnownSlot), len(t.knownDigests)):]))
+	blocks.end = max(min(blocks.end, shard.countSlots(t.relative.BlockCount)), blocks.first)
+	t.knownDigests, t.firstKnownSlot = digests, first
 	_ = t.store.readStoredWindows(shard, blocks, func(w *window) error {
-		for next := first; next < blocks.end; next = w.end {
+		for next := blocks.first; next < blocks.end; next = w.end {
 			w.loadTable(getWindowSpan(next, blocks.end), selectAll)
-			if t.relative.AppliedLSN < t.relative.MaxWrittenLSN {
-				t.store.loadContent(w, w.getBuffer())
-			}
-			for index, block := range w.blocks[:w.getSize()] {
-				if !block.isLost {
-					checksums[int(next-first)+index] = block.checksum
-				}
+			t.store.loadContent(w, w.getBuffer())
+			for index := range w.getSize() {
+				digests[int(next-first)+index] = w.computeDigest(index)
 			}
 		}
 		return nil
 	})
-	return checksums
+	return digests
 }
 
-// readDifferences is ReadChanges for a request with KnownChecksums.
+// readDifferences is ReadChanges for a request with KnownDigests.
 func (s *Store) readDifferences(shard *shard, request *wire.ReadChanges) (*wire.ChangePage, error) {
 	page, first := &wire.ChangePage{}, shard.countSlots(request.FirstBlock)
-	compared := span{first, first + slot(min(len(request.KnownChecksums), comparedWindowCount*windowSize))}
+	compared := span{first, first + slot(min(len(request.KnownDigests), comparedWindowCount*windowSize))}
 	err := s.readSnapshot(shard, compared, readByPath, func(w *window, blocks span) error {
+		w.useBackgroundIO()
 		next, limit := first, s.options.PageBlockCount
 		for blockCount := 0; next < blocks.end && blockCount < limit; next = w.end {
 			w.loadTable(getWindowSpan(next, min(blocks.end, next+slot(limit))), selectAll)
-			for index, known := range request.KnownChecksums[next-first:][:w.getSize()] {
-				w.blocks[index].isSelected = known == 0 || known != w.blocks[index].checksum
+			s.loadContent(w, w.getBuffer())
+			for index, known := range request.KnownDigests[next-first:][:w.getSize()] {
+				w.blocks[index].isSelected = !known.IsKnown() || known != w.computeDigest(index)
 			}
-			addedCount, err := s.appendSelectedBlocks(page, w)
+			addedCount, err := w.appendSelectedBlocks(page)
 			if blockCount += addedCount; err != nil {
 				return shard.finishShortPage(page, first, w.end, err)
 			}
@@ -173,9 +172,12 @@ func (s *Store) reduceToDifferences(shard *shard, added *run, end slot) (*run, e
 	var deltas []byte
 	var received [blockSize]byte
 	err := s.visitStoredBlocks(shard, slots, func(index slot, stored windowBlock, content []byte) error {
-		if change := added.getBlock(added.findElements(index)[0]); index >= end || stored.isLost || !change.IsWhole() {
+		if change := added.getBlock(added.findElements(index)[0]); !change.IsWhole() {
+			// The peer has lost the block. The relative's may have its checksum, and yet hold other rows.
+			deltas = delta.AppendBlock(deltas, delta.Block{Index: change.Index})
+		} else if index >= end || stored.isLost {
 			deltas = delta.AppendBlock(deltas, change)
-		} else if change.Apply(received[:]); stored.checksum != change.Checksum {
+		} else if change.Apply(received[:]); !bytes.Equal(content, received[:]) {
 			deltas = delta.AppendDifference(deltas, change.Index, change.Checksum, content, received[:])
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -41,6 +42,7 @@ type RepairInterface interface {
 	ListRelatives(Key) *wire.RelativeList
 	ReadChanges(*wire.ReadChanges) (*wire.ChangePage, error)
 	StartTransfer(Key) Receiver
+	IsDeltaSuperseded(key Key, change delta.Block, version uint64) (bool, error)
 	DropShard(key Key, maxVersion uint64) error
 	// IsPinned reports whether a reader has a pin on the shard.
 	IsPinned(Key) bool

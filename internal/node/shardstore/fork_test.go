@@ -343,6 +343,26 @@ func TestScrubReadsSharedWindowForOneUser(t *testing.T) {
 	require.Equal(t, []shardstore.Key{clone.Key}, r.ListDamagedShards(group))
 }
 
+// The merge writes intact pages, whose deltas lack the ranges of the damaged one. The restart forgets that it has reported them.
+func TestVerificationFindsMergedDamageInSharedWindow(t *testing.T) {
+	t.Parallel()
+	r, source := createReplica(t, wideBlockCount)
+	clone := r.requireFork(source, "clone")
+	writeRun := func() {
+		clone.Commit(wideBlockCount, listBlocks(12, wideBlockCount, 1)...)
+		require.NoError(t, errors.Join(clone.WriteBatch(r.Store, clone.GetLSN()-1), r.FoldAll()))
+	}
+	writeRun()
+	require.NoError(t, r.fileSystem.FlipBit(r.ListRunPaths(clone.Key)[0], 100))
+	for r.getCounter("shard_lost_blocks") == 0 {
+		r.CountReads(clone.Key, 1000)
+		writeRun()
+	}
+	r.restartOn(r.fileSystem.Crash())
+	r.scrubShards(source, clone, source, clone)
+	require.Equal(t, []shardstore.Key{clone.Key}, r.ListDamagedShards(testLayout.GetShardGroup(testKey.Name, testKey.Shard)))
+}
+
 // The log keeps the clone's entries, but has lost the one that froze the source's file.
 func TestSourceThatMissesItsFreezeCannotChangeClone(t *testing.T) {
 	t.Parallel()

@@ -120,7 +120,7 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 	if err != nil {
 		return nil, err
 	}
-	if len(request.KnownChecksums) > 0 {
+	if len(request.KnownDigests) > 0 {
 		return s.readDifferences(shard, request)
 	}
 	page := &wire.ChangePage{}
@@ -132,7 +132,8 @@ func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error)
 		for blockCount := 0; next < blocks.end && blockCount < limit && deltaCount < maxScannedDeltaCount; next = w.end {
 			w.loadChanges(getWindowSpan(next, min(blocks.end, next+slot(limit))), request.Since)
 			deltaCount += len(w.deltas)
-			addedCount, err := s.appendSelectedBlocks(page, w)
+			s.loadContent(w, w.getBuffer())
+			addedCount, err := w.appendSelectedBlocks(page)
 			if blockCount += addedCount; err != nil {
 				return shard.finishShortPage(page, blocks.first, w.end, err)
 			}
@@ -155,9 +156,8 @@ func (h *shard) finishShortPage(page *wire.ChangePage, first, next slot, readErr
 	return nil
 }
 
-// appendSelectedBlocks loads and appends them. After an error, w ends before the first unreadable block.
-func (s *Store) appendSelectedBlocks(page *wire.ChangePage, w *window) (blockCount int, err error) {
-	s.loadContent(w, w.getBuffer())
+// appendSelectedBlocks follows loadContent into the window's buffer. After an error, w ends before the first unreadable block.
+func (w *window) appendSelectedBlocks(page *wire.ChangePage) (blockCount int, err error) {
 	w.end, err = w.findUnreadableBlock()
 	for _, block := range w.blocks[:w.getSize()] {
 		if block.isSelected {

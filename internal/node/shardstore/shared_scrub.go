@@ -25,7 +25,7 @@ func (r *fileReferences) setWindowIntact(reference *frozenFile, windowIndex int,
 }
 
 // scrubWindow verifies blocks, but reads the blocks of a shared window for only one of its
-// users. The others check their tables and run files, and the blocks too once that window has damage.
+// users. The others check their tables and the blocks that their own deltas change, and all blocks once that window has damage.
 // It fails if a block is neither verified nor reported for repair.
 func (s *Store) scrubWindow(w *window, blocks span) error {
 	w.useBackgroundIO()
@@ -35,9 +35,13 @@ func (s *Store) scrubWindow(w *window, blocks span) error {
 	if w.frozen != nil {
 		isVerifier, isVerified = s.references.getScrubRole(w.frozen, windowIndex)
 	}
-	if !isVerified || w.hasUnknownChecksum() {
-		s.loadContent(w, w.getBuffer())
+	if isVerified && !w.hasUnknownChecksum() {
+		// A merge that has met a damaged run page leaves a delta that lacks ranges, which only the content reveals.
+		for index := range w.getSize() {
+			w.blocks[index].isSelected = w.blocks[index].isOverlaid
+		}
 	}
+	s.loadContent(w, w.getBuffer())
 	if _, err := w.findUnreadableBlock(); err != nil && !w.reportsUnreadableBlocks() {
 		return err
 	}

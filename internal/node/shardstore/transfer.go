@@ -36,6 +36,9 @@ type Transfer struct {
 	source *wire.ShardState
 	// relative, unless it is nil, is the state of the shard with whose blocks AdoptRelative has filled the replica.
 	relative *wire.ShardState
+	// knownDigests is the last result of listKnownDigests, which starts at firstKnownSlot.
+	knownDigests   []wire.BlockDigest
+	firstKnownSlot slot
 	// replacingVersion is the argument of AllowReplacement, or 0.
 	replacingVersion uint64
 	// blockCount is the number of blocks in the pages so far.
@@ -52,7 +55,7 @@ func (s *Store) StartTransfer(key Key) Receiver {
 func (t *Transfer) GetRequest() *wire.ReadChanges {
 	request := t.request
 	if t.relative != nil {
-		request.KnownChecksums = t.listKnownChecksums()
+		request.KnownDigests = t.listKnownDigests()
 	}
 	return &request
 }

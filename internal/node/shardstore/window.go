@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // maxGapBlockCount is the number of unneeded blocks that cost less to read or write than a second request.
@@ -253,6 +254,14 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 		}
 	}
 	return lostCount
+}
+
+// computeDigest follows loadContent into the window's buffer, and returns the digest of the selected block at index unless that is lost.
+func (w *window) computeDigest(index int) (digest wire.BlockDigest) {
+	if !w.blocks[index].isLost {
+		digest = wire.ComputeBlockDigest(getBlockContent(w.buffer, index))
+	}
+	return digest
 }
 
 // addPadding marks the blocks between nearby selected ones.

@@ -147,6 +147,17 @@ func CodeFixed64(c *Codec, field *uint64) {
 	}
 }
 
+// CodeFixedBytes codes all of field, without its length.
+func CodeFixedBytes(c *Codec, field []byte) {
+	if !c.isDecoding {
+		c.buffer = append(c.buffer, field...)
+	} else if c.isFieldAbsent() {
+		clear(field)
+	} else {
+		copy(field, c.consumeBytes(uint64(len(field))))
+	}
+}
+
 // CodeBool codes a boolean as one byte.
 func CodeBool(c *Codec, field *bool) {
 	var value uint8

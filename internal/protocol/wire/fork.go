@@ -49,7 +49,12 @@ type RelativeList struct {
 // CodeFields implements codec.Value.
 func (r *RelativeList) CodeFields(c *codec.Codec) {
 	r.State.CodeFields(c)
-	codec.CodeSlice(c, &r.Names, codec.CodeString)
+	names := &r.Names
+	if !c.IsDecoding() && !c.HasVersion(version5) {
+		// A node of an earlier version would keep each block of a relative that has the expected checksum.
+		names = new([]string)
+	}
+	codec.CodeSlice(c, names, codec.CodeString)
 }
 
 // GetType implements Message.

@@ -203,9 +203,9 @@ type ReadChanges struct {
 	Shard      placement.ShardIndex
 	Since      uint64
 	FirstBlock uint64
-	// KnownChecksums, unless it is empty, has those of the sender's blocks from FirstBlock on, or 0
-	// for none. The page then covers at most these blocks, and holds the ones that differ.
-	KnownChecksums []uint64
+	// KnownDigests, unless it is empty, has those of the sender's blocks from FirstBlock on.
+	// The page then covers at most these blocks, and holds the ones that differ.
+	KnownDigests []BlockDigest
 }
 
 // CodeFields implements codec.Value.
@@ -214,7 +214,12 @@ func (r *ReadChanges) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.Shard)
 	codec.CodeInteger(c, &r.Since)
 	codec.CodeInteger(c, &r.FirstBlock)
-	codec.CodeSlice(c, &r.KnownChecksums, codec.CodeFixed64)
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, &r.KnownDigests)
+	} else {
+		// Earlier versions have checksums here, which cannot show that a block is equal.
+		codec.CodeSlice(c, new([]uint64), codec.CodeFixed64)
+	}
 }
 
 // GetType implements Message.

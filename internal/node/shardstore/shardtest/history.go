@@ -10,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta/deltatest"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -52,6 +53,11 @@ func (h *History) Commit(blockCount int, changedBlocks ...int) {
 // CommitZeros adds a version that clears changedBlocks.
 func (h *History) CommitZeros(changedBlocks ...int) {
 	h.commitChanges(h.GetBlockCount(), changedBlocks, func(content []byte) { clear(content) })
+}
+
+// CommitCollision adds a version that stores value in changedBlocks. A further call changes their content, but not their checksums.
+func (h *History) CommitCollision(value uint16, changedBlocks ...int) {
+	h.commitChanges(h.GetBlockCount(), changedBlocks, func(content []byte) { deltatest.SetCollidingFields(content[deltatest.FieldOffset:], value) })
 }
 
 // CommitLargeDeltas is Commit with random bytes in the whole of each changed or new block.
