@@ -31,7 +31,7 @@ func newDatabaseCommand(global *globalFlags) *cobra.Command {
   picket db export orders copy.db`
 	flags := newDatabaseFlags(command, global)
 	command.AddCommand(newListCommand(flags), newInfoCommand(flags), newImportCommand(flags), newExportCommand(flags), newDeleteCommand(flags),
-		newCloneCommand(flags), newCheckCommand(flags), newResolveCommand(flags))
+		newCloneCommand(flags), newCheckCommand(flags), newCompareCommand(flags), newResolveCommand(flags))
 	return command
 }
 

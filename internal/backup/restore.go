@@ -85,35 +85,42 @@ func (r *Restorer) restoreState(ctx context.Context, state State, skipsUsedLabel
 		return isSkipped, err
 	}
 	size := int64(state.Position.Size)
+	return false, r.useTemporaryFile(ctx, state, func(file *os.File) error {
+		if err := state.Extract(ctx, file, r.Progress.AddCompleted); err != nil {
+			return err
+		}
+		finalSize := int64(state.Position.Size)
+		r.Progress.AddTotal(catalog.LoadPassCount * (finalSize - size))
+		return r.Catalog.LoadContent(ctx, state.Destination, io.NewSectionReader(file, 0, finalSize), r.Overwrites, r.Progress)
+	})
+}
+
+// useTemporaryFile calls use with an empty file, once the directory has room to extract state.
+func (r *Restorer) useTemporaryFile(ctx context.Context, state State, use func(*os.File) error) error {
 	maxSize, err := state.FindMaxSize(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	reservedSize := min(int64(maxSize), r.temporarySize)
 	if err := r.temporarySpace.Acquire(ctx, reservedSize); err != nil {
-		return false, err
+		return err
 	}
 	defer r.temporarySpace.Release(reservedSize)
 	file, err := createTemporaryFile()
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer func() { _ = file.Close() }()
-	if err := state.Extract(ctx, file, r.Progress.AddCompleted); err != nil {
-		return false, err
-	}
-	finalSize := int64(state.Position.Size)
-	r.Progress.AddTotal(catalog.LoadPassCount * (finalSize - size))
-	return false, r.Catalog.LoadContent(ctx, state.Destination, io.NewSectionReader(file, 0, finalSize), r.Overwrites, r.Progress)
+	return use(file)
 }
 
-// checkDestination spares a refused or repeated restore its download. It takes no
+// checkDestination spares a refused or repeated restore its load. It takes no
 // lease, so applications may already use the databases that an interrupted command has restored.
 func (r *Restorer) checkDestination(ctx context.Context, state State, skipsUsedLabel bool) (isSkipped bool, err error) {
 	err = r.Catalog.ScanBlocks(ctx, state.Destination, func(current volume.BlockScanner) (err error) {
 		isSnapshot := state.Destination.Label != ""
 		if isSkipped = isSnapshot && skipsUsedLabel; !isSkipped && (isSnapshot || r.SkipsRestored) {
-			isSkipped, err = state.MatchesSource(ctx, current)
+			isSkipped, err = state.MatchesSource(ctx, current, func(use func(*os.File) error) error { return r.useTemporaryFile(ctx, state, use) })
 		}
 		if err == nil && !isSkipped && isSnapshot {
 			return errors.New("the cluster has a snapshot with that label and other content; delete it first, or use --to")

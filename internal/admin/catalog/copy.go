@@ -2,13 +2,13 @@ package catalog
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 )
@@ -53,9 +53,12 @@ type copyPass struct {
 	isSequential bool
 }
 
-// copyContent returns the hash of the content, which is the sum of those of its buffers.
-func copyContent(ctx context.Context, pass copyPass, progress *Progress) (uint64, error) {
-	var hash atomic.Uint64
+// contentHash is the SHA-256 of the SHA-256 of each buffer. It is cryptographic, because equal hashes let an import skip a file.
+type contentHash [sha256.Size]byte
+
+// copyContent returns the hash of the content.
+func copyContent(ctx context.Context, pass copyPass, progress *Progress) (contentHash, error) {
+	bufferHashes := make([]byte, (pass.size+copyBufferSize-1)/copyBufferSize*sha256.Size)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxCopyBufferCount)
 	if pass.isSequential {
@@ -78,23 +81,24 @@ func copyContent(ctx context.Context, pass copyPass, progress *Progress) (uint64
 					return err
 				}
 			}
-			hash.Add(xxh3.HashSeed(data, uint64(offset)))
+			hash := sha256.Sum256(data)
+			copy(bufferHashes[offset/copyBufferSize*sha256.Size:], hash[:])
 			progress.completedCount.Add(int64(len(data)))
 			return nil
 		})
 		if ctx.Err() != nil {
 			_ = workers.Wait() // The cause of ctx is the first error.
-			return 0, context.Cause(ctx)
+			return contentHash{}, context.Cause(ctx)
 		}
 	}
 	err := workers.Wait()
-	return hash.Load(), err
+	return sha256.Sum256(bufferHashes), err
 }
 
-func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expectedHash uint64, progress *Progress) error {
+func verifyContent(ctx context.Context, content io.ReaderAt, size int64, expectedHash contentHash, progress *Progress) error {
 	actualHash, err := copyContent(ctx, copyPass{source: content, size: size}, progress)
 	if err == nil && actualHash != expectedHash {
-		return fmt.Errorf("%w: the copy has hash %016x, expected %016x", errMismatch, actualHash, expectedHash)
+		return fmt.Errorf("%w: the copy has hash %x, expected %x", errMismatch, actualHash, expectedHash)
 	}
 	return err
 }

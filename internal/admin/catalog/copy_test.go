@@ -9,12 +9,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta/deltatest"
 )
 
 func TestVerificationAcceptsOnlyAnEqualCopy(t *testing.T) {
 	const size = 2*copyBufferSize + 512
 	source := make([]byte, size)
 	rand.Read(source)
+	deltatest.SetCollidingFields(source[deltatest.FieldOffset:], 1)
 	file, err := os.Create(filepath.Join(t.TempDir(), "copy"))
 	require.NoError(t, err)
 	hash, err := copyContent(t.Context(), copyPass{source: bytes.NewReader(source), size: size, destination: streamedFile{file}}, &Progress{})
@@ -31,6 +34,8 @@ func TestVerificationAcceptsOnlyAnEqualCopy(t *testing.T) {
 		require.Error(t, verifyCopy(), "a copy that differs at offset %d", offset)
 		content[offset] ^= 1
 	}
+	deltatest.SetCollidingFields(content[deltatest.FieldOffset:], 2)
+	require.Error(t, verifyCopy(), "a copy with the same XXH3")
 	content = slices.Concat(source[copyBufferSize:2*copyBufferSize], source[:copyBufferSize], source[2*copyBufferSize:])
 	require.Error(t, verifyCopy(), "a copy with two buffers swapped")
 }

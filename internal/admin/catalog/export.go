@@ -24,7 +24,7 @@ func (c *Catalog) ExportDatabase(ctx context.Context, source Reference, path str
 		return transfer, err
 	}
 	err = WriteDatabaseFile(path, overwrites, func(file *os.File) error {
-		var hash uint64
+		var hash contentHash
 		streamed := streamedFile{file}
 		err := c.runWithSource(ctx, source, func(database *volume.Volume) (err error) {
 			transfer.Size = database.GetSize()

@@ -19,7 +19,7 @@ const (
 
 // stagedContent is the next content of a database. Its commit no longer reads the source.
 type stagedContent struct {
-	hash   uint64
+	hash   contentHash
 	commit func() error
 	// restoreCopies is nil unless the content needs the source again if a node is lost before the commit.
 	restoreCopies func(context.Context) error

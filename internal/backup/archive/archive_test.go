@@ -88,8 +88,8 @@ func (m memorySource) GetHistory() *placement.History { return &m.history }
 
 func fetchEmptyHistory(context.Context) (*placement.History, error) { return &placement.History{}, nil }
 
-func (m memorySource) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
-	return fileChecksums{bytes.NewReader(slices.Concat(m.content, make([]byte, blockSize)))}.ReadChecksums(ctx, firstBlock, checksums)
+func (m memorySource) ReadDigests(ctx context.Context, firstBlock uint64, digests []wire.BlockDigest) error {
+	return fileDigests{bytes.NewReader(slices.Concat(m.content, make([]byte, blockSize))), hashSHA256}.ReadDigests(ctx, firstBlock, digests)
 }
 
 func (m memorySource) ReadBlocks(_ context.Context, blocks []uint64, data []byte) error {
@@ -295,14 +295,14 @@ func TestChangeReplacesAnOldBase(t *testing.T) {
 	})
 }
 
-// staleSource lists the checksums of another state than it reads.
+// staleSource lists the digests of another state than it reads.
 type staleSource struct {
 	memorySource
 	listed memorySource
 }
 
-func (s staleSource) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
-	return s.listed.ReadChecksums(ctx, firstBlock, checksums)
+func (s staleSource) ReadDigests(ctx context.Context, firstBlock uint64, digests []wire.BlockDigest) error {
+	return s.listed.ReadDigests(ctx, firstBlock, digests)
 }
 
 func TestChecksumThatContradictsItsBlockStartsABase(t *testing.T) {

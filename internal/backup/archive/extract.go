@@ -1,15 +1,12 @@
 package archive
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"os"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 )
 
 // extractPoint writes the state of manifest to an empty file, and verifies the result.
@@ -32,7 +29,7 @@ func (s Series) extractPoint(ctx context.Context, manifest *Manifest, file *os.F
 			return err
 		}
 	}
-	if err := manifest.verifyDigest(ctx, fileChecksums{file}); err != nil {
+	if err := manifest.verifyDigest(ctx, fileDigests{file, getBlockHash(manifest.layers)}); err != nil {
 		return err
 	}
 	return file.Truncate(int64(manifest.Position.Size))
@@ -51,25 +48,10 @@ func (p *part) writeBlocks(file io.WriterAt, blockCount uint64) error {
 	return nil
 }
 
-func (m *Manifest) verifyDigest(ctx context.Context, content ChecksumSource) error {
-	digest, err := computeDigest(ctx, countBlocks(m.layers), content.ReadChecksums)
+func (m *Manifest) verifyDigest(ctx context.Context, content DigestSource) error {
+	digest, err := computeDigest(ctx, getBlockHash(m.layers), countBlocks(m.layers), content.ReadDigests)
 	if err == nil && !m.hasContent(m.Position.Size, digest) {
 		return fmt.Errorf("%w: the blocks of the point at %s have the digest %x, expected %x", ErrDamaged, FormatTime(m.Time), digest, m.digest)
 	}
 	return err
-}
-
-// fileChecksums is a ChecksumSource for a file of whole blocks.
-type fileChecksums struct{ file io.ReaderAt }
-
-func (f fileChecksums) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
-	reader := bufio.NewReaderSize(io.NewSectionReader(f.file, int64(firstBlock*blockSize), int64(len(checksums)*blockSize)), 64*blockSize)
-	content := make([]byte, blockSize)
-	for offset := range checksums {
-		if _, err := io.ReadFull(reader, content); err != nil {
-			return fmt.Errorf("read block %d of the restored file: %w", firstBlock+uint64(offset), err)
-		}
-		checksums[offset] = delta.ComputeChecksum(0, firstBlock+uint64(offset), content)
-	}
-	return ctx.Err()
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/url"
@@ -45,7 +46,8 @@ func TestFormatVersion1IsRestored(t *testing.T) {
 // FuzzDecodeObject takes its input as an object, as a frame with a valid checksum, and as the payload of a valid object.
 func FuzzDecodeObject(f *testing.F) {
 	for _, value := range []codec.Value{
-		&descriptor{"cluster", "salt", []byte{1}, 2}, &index{[]uint64{1, 5}, []uint64{7, 8}}, &part{[]uint64{3}, make([]byte, blockSize)}, &receipt{[]string{"log/1"}}, &reservation{5},
+		&descriptor{"cluster", "salt", []byte{1}, 2}, &part{[]uint64{3}, make([]byte, blockSize)}, &receipt{[]string{"log/1"}}, &reservation{5},
+		&index{[]uint64{1, 5}, []wire.BlockDigest{{7}, {8}}, hashXXH3}, &index{[]uint64{1, 5}, []wire.BlockDigest{{7}, {8}}, hashSHA256},
 		&Manifest{Name: testName, Position: wire.Position{Size: 1, Exists: true}, layers: []layer{{blockCount: 1, storedBlockCount: 1}}},
 	} {
 		payload := codec.AppendValue(nil, value)
@@ -55,7 +57,10 @@ func FuzzDecodeObject(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, store := range []objectStore{{}, {secret: testSecret}} {
 			for _, object := range [][]byte{data, slices.Concat([]byte{formatVersion}, data, hashObject("key", data)), store.encodeObject("key", data)} {
-				for _, values := range [][2]codec.Value{{&descriptor{}, &descriptor{}}, {&index{}, &index{}}, {&part{}, &part{}}, {&Manifest{}, &Manifest{}}, {&receipt{}, &receipt{}}, {&reservation{}, &reservation{}}} {
+				for _, values := range [][2]codec.Value{
+					{&descriptor{}, &descriptor{}}, {&index{}, &index{}}, {&index{hash: hashSHA256}, &index{hash: hashSHA256}}, {&part{}, &part{}}, {&Manifest{}, &Manifest{}},
+					{&receipt{}, &receipt{}}, {&reservation{}, &reservation{}},
+				} {
 					if store.decodeObject("key", slices.Clone(object), values[0]) == nil {
 						encoded := codec.AppendValue(nil, values[0])
 						require.NoError(t, codec.DecodeValue(encoded, values[1]))
@@ -133,24 +138,24 @@ func FuzzParseObjectName(f *testing.F) {
 
 func TestIndexesMergeAcrossTheirBoundaries(t *testing.T) {
 	const blockCount = 2*indexBlockCount + 10
-	series, expected := newFixture(t, nil).series, make([]uint64, blockCount)
+	series, expected := newFixture(t, nil).series, make([]wire.BlockDigest, blockCount)
 	var layers []layer
 	for _, stride := range []uint64{1, 2, 100_000} {
 		var all index
 		for block := uint64(5); block < blockCount; block += stride {
-			expected[block] = block*7 + stride
-			all.blocks, all.checksums = append(all.blocks, block), append(all.checksums, expected[block])
+			binary.LittleEndian.PutUint64(expected[block][20:], block*7+stride)
+			all.blocks, all.digests = append(all.blocks, block), append(all.digests, expected[block])
 		}
-		added := layer{layerID{random: stride}, blockCount, uint64(len(all.blocks))}
+		added := layer{layerID{random: stride}, blockCount, uint64(len(all.blocks)), hashSHA256}
 		for first := uint64(0); first < added.storedBlockCount; first += indexBlockCount {
 			end := min(first+indexBlockCount, added.storedBlockCount)
-			require.NoError(t, series.archive.writeValue(t.Context(), series.getIndexKey(added.layerID, first), &index{all.blocks[first:end], all.checksums[first:end]}))
+			require.NoError(t, series.archive.writeValue(t.Context(), series.getIndexKey(added.layerID, first), &index{all.blocks[first:end], all.digests[first:end], hashSHA256}))
 		}
 		layers = append(layers, added)
 	}
-	merger, actual := series.mergeIndexes(layers), make([]uint64, blockCount)
+	merger, actual := series.mergeIndexes(layers), make([]wire.BlockDigest, blockCount)
 	for first := uint64(0); first < blockCount; first += indexBlockCount {
-		require.NoError(t, merger.ReadChecksums(t.Context(), first, actual[first:min(first+indexBlockCount, blockCount)]))
+		require.NoError(t, merger.ReadDigests(t.Context(), first, actual[first:min(first+indexBlockCount, blockCount)]))
 	}
 	require.True(t, slices.Equal(expected, actual))
 }

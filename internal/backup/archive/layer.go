@@ -2,22 +2,20 @@ package archive
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"hash"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
 	blockSize = placement.BlockSize
 	// partBlockCount gives parts of 16 MiB.
 	partBlockCount = 4096
-	// indexBlockCount is the number of checksums in one index object, and in each buffer of checksums.
+	// indexBlockCount is the number of digests in one index object, and in each buffer of digests.
 	indexBlockCount = 64 * partBlockCount
 	layerIDFormat   = "%016x-%016x-%016x"
 )
@@ -31,12 +29,13 @@ type layerID struct {
 	random    uint64
 }
 
-// layer describes a set of blocks, which are stored in ascending order in parts, with their checksums in indexes.
+// layer describes a set of blocks, which are stored in ascending order in parts, with their digests in indexes.
 type layer struct {
 	layerID
 	// blockCount is the size of the database when the layer was written.
 	blockCount       uint64
 	storedBlockCount uint64
+	hash             blockHash
 }
 
 // CodeFields implements codec.Value.
@@ -47,7 +46,11 @@ func (l *layer) CodeFields(c *codec.Codec) {
 		codec.CodeFixed64(c, &l.random)
 		codec.CodeInteger(c, &l.blockCount)
 		codec.CodeInteger(c, &l.storedBlockCount)
+		codec.CodeInteger(c, &l.hash)
 	})
+	if l.hash > hashSHA256 {
+		c.Reject("layer has the block hash %d, expected at most %d", l.hash, hashSHA256)
+	}
 	if l.storedBlockCount > l.blockCount || l.blockCount > placement.CountBlocks(placement.MaxDatabaseSize) {
 		c.Reject("layer stores %d of %d blocks", l.storedBlockCount, l.blockCount)
 	}
@@ -108,26 +111,32 @@ func (p *part) CodeFields(c *codec.Codec) {
 	}
 }
 
-func (p *part) computeChecksums() []uint64 {
-	checksums := make([]uint64, len(p.blocks))
+func (p *part) computeDigests(hash blockHash) []wire.BlockDigest {
+	digests := make([]wire.BlockDigest, len(p.blocks))
 	for offset, block := range p.blocks {
-		checksums[offset] = delta.ComputeChecksum(0, block, p.data[offset*blockSize:][:blockSize])
+		digests[offset] = hash.computeDigest(block, p.data[offset*blockSize:][:blockSize])
 	}
-	return checksums
+	return digests
 }
 
-type index struct{ blocks, checksums []uint64 }
+type index struct {
+	blocks  []uint64
+	digests []wire.BlockDigest
+	// hash is that of the layer. The index does not store it.
+	hash blockHash
+}
 
 // CodeFields implements codec.Value.
 func (i *index) CodeFields(c *codec.Codec) {
 	codeBlocks(c, &i.blocks)
-	if codec.CodeSlice(c, &i.checksums, codec.CodeFixed64); len(i.checksums) != len(i.blocks) {
-		c.Reject("index has %d checksums for %d blocks", len(i.checksums), len(i.blocks))
+	if codec.CodeSlice(c, &i.digests, i.hash.codeDigest); len(i.digests) != len(i.blocks) {
+		c.Reject("index has %d digests for %d blocks", len(i.digests), len(i.blocks))
 	}
 }
 
 func (s Series) readIndex(ctx context.Context, source layer, offset uint64) (stored index, err error) {
 	key, expectedCount := s.getIndexKey(source.layerID, offset), min(source.storedBlockCount-offset, indexBlockCount)
+	stored.hash = source.hash
 	if err = s.archive.readValue(ctx, key, &stored); err == nil && uint64(len(stored.blocks)) != expectedCount {
 		err = fmt.Errorf("%w: object %s has %d blocks, expected %d", ErrDamaged, key, len(stored.blocks), expectedCount)
 	}
@@ -154,7 +163,7 @@ type indexCursor struct {
 	nextOffset uint64
 }
 
-// indexMerger is a ChecksumSource for the state that a list of layers describes. Its calls must name consecutive ranges from block 0 on.
+// indexMerger is a DigestSource for the state that a list of layers describes. Its calls must name consecutive ranges from block 0 on.
 type indexMerger struct {
 	series  Series
 	cursors []indexCursor
@@ -177,8 +186,8 @@ func (m *indexMerger) refillCursor(ctx context.Context, cursor *indexCursor) (er
 	return err
 }
 
-// ReadChecksums gives 0 for a block that no layer has. As in extractPoint, a truncation removes no block from earlier layers.
-func (m *indexMerger) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
+// ReadDigests gives an unknown digest for a block that no layer has. As in extractPoint, a truncation removes no block from earlier layers.
+func (m *indexMerger) ReadDigests(ctx context.Context, firstBlock uint64, digests []wire.BlockDigest) error {
 	var readers errgroup.Group
 	for cursorIndex := range m.cursors {
 		readers.Go(func() error { return m.refillCursor(ctx, &m.cursors[cursorIndex]) })
@@ -186,20 +195,16 @@ func (m *indexMerger) ReadChecksums(ctx context.Context, firstBlock uint64, chec
 	if err := readers.Wait(); err != nil {
 		return err
 	}
-	clear(checksums)
+	clear(digests)
 	for cursorIndex := range m.cursors {
 		cursor := &m.cursors[cursorIndex]
-		for rest := &cursor.remaining; len(rest.blocks) > 0 && rest.blocks[0]-firstBlock < uint64(len(checksums)); {
-			checksums[rest.blocks[0]-firstBlock] = rest.checksums[0]
-			rest.blocks, rest.checksums = rest.blocks[1:], rest.checksums[1:]
+		for rest := &cursor.remaining; len(rest.blocks) > 0 && rest.blocks[0]-firstBlock < uint64(len(digests)); {
+			digests[rest.blocks[0]-firstBlock] = rest.digests[0]
+			rest.blocks, rest.digests = rest.blocks[1:], rest.digests[1:]
 			if err := m.refillCursor(ctx, cursor); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-func hashChecksums(digest hash.Hash, checksums []uint64) {
-	_ = binary.Write(digest, binary.LittleEndian, checksums) // A hash accepts every write.
 }

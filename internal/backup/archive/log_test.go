@@ -156,7 +156,7 @@ func TestEverySecondIsRestoredAfterRegroupingsAndPrunes(t *testing.T) {
 		for stateTime, source := range f.states {
 			state, err := f.series.NewLogReader().FindState(f.Context(), f.series, new(time.Unix(start+28, 0)))
 			require.NoError(f, err)
-			isEqual, err := state.MatchesSource(f.Context(), source)
+			isEqual, err := state.MatchesSource(f.Context(), source, f.useTemporaryFile)
 			require.NoError(f, err)
 			require.Equal(f, stateTime == start+28, isEqual)
 		}

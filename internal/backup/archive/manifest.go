@@ -25,7 +25,7 @@ type Manifest struct {
 	history placement.HistoryPosition
 	// hasPredecessor is false for the first point of a series, of which concurrent writers of release 0.3.0 could each add one.
 	hasPredecessor bool
-	// digest is the SHA-256 of the checksums of all blocks.
+	// digest is the SHA-256 of the digests of all blocks.
 	digest []byte
 	// layers starts with a base, which has all blocks. Each prefix of it is an earlier state.
 	layers []layer
@@ -75,6 +75,9 @@ func codeTime(c *codec.Codec, field *time.Time) {
 
 // GetDownloadSize returns the uncompressed bytes that Series.extractPoint reads.
 func (m *Manifest) GetDownloadSize() int64 { return int64(countStoredBlocks(m.layers) * blockSize) }
+
+// hasExactBlocks is false for a point of release 0.3.0, whose increments lack each change that has kept the checksum of its block.
+func (m *Manifest) hasExactBlocks() bool { return getBlockHash(m.layers) == hashSHA256 }
 
 // StartsLog reports whether records can be replayed on the state of m.
 func (m *Manifest) StartsLog() bool { return m.scanTime != 0 }

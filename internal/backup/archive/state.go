@@ -74,36 +74,35 @@ func (s *State) Extract(ctx context.Context, file *os.File, addProgress func(int
 	return file.Truncate(int64(s.Position.Size))
 }
 
-// MatchesSource reports whether source has the content of s. It reads the log, but only the checksums of blocks.
-func (s *State) MatchesSource(ctx context.Context, source Source) (bool, error) {
-	changedChecksums := map[uint64]uint64{}
+// MatchesSource reports whether source has the content of s. The digests of a point decide that only if no record changes its blocks.
+// Otherwise it extracts s, in the empty file that useTemporaryFile passes to its argument.
+func (s *State) MatchesSource(ctx context.Context, source Source, useTemporaryFile func(use func(*os.File) error) error) (bool, error) {
+	hasPayload := false
 	err := s.walkLog(ctx, func(record *wire.Record) error {
-		for change, err := range listChanges(record) {
-			if err != nil {
-				return err
-			}
-			changedChecksums[change.Index] = change.Checksum ^ s.manifest.checksumSeed
-		}
+		hasPayload = hasPayload || len(record.Payload) > 0
 		return nil
 	})
-	if err != nil || source.GetPosition().Size != s.Position.Size {
+	size := source.GetPosition().Size
+	if err != nil || size != s.Position.Size {
 		return false, err
 	}
-	blockCount, expectedDigest, point := placement.CountBlocks(s.Position.Size), s.manifest.digest, s.series.mergeIndexes(s.manifest.layers)
-	if s.Position != s.manifest.Position {
-		expectedDigest, err = computeDigest(ctx, blockCount, func(ctx context.Context, firstBlock uint64, checksums []uint64) error {
-			err := point.ReadChecksums(ctx, firstBlock, checksums)
-			for offset := range checksums {
-				if checksum, isChanged := changedChecksums[firstBlock+uint64(offset)]; isChanged {
-					checksums[offset] = checksum
-				}
+	blockCount, expectedDigest := placement.CountBlocks(size), s.manifest.digest
+	if hasPayload || size != s.manifest.Position.Size || !s.manifest.hasExactBlocks() {
+		err = useTemporaryFile(func(file *os.File) (err error) {
+			if err := s.Extract(ctx, file, func(int64) {}); err != nil {
+				return err
 			}
+			if err := file.Truncate(int64(blockCount * blockSize)); err != nil {
+				return err
+			}
+			expectedDigest, err = computeDigest(ctx, hashSHA256, blockCount, fileDigests{file, hashSHA256}.ReadDigests)
 			return err
 		})
-		if err != nil {
+		// The log may have grown since the first walk.
+		if err != nil || size != s.Position.Size {
 			return false, err
 		}
 	}
-	digest, err := computeDigest(ctx, blockCount, source.ReadChecksums)
+	digest, err := computeDigest(ctx, hashSHA256, blockCount, source.ReadDigests)
 	return err == nil && bytes.Equal(digest, expectedDigest), err
 }

@@ -9,14 +9,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // discardTimeout bounds the clean-up after a failed pass, whose cause may be an outage of the bucket.
 const discardTimeout = 5 * time.Second
 
-// uploadLayer stores the blocks of source that isSelected accepts, and returns the digest of their checksums.
+// uploadLayer stores the blocks of source that isSelected accepts, and returns the SHA-256 of their digests.
 func (w *Writer) uploadLayer(ctx context.Context, source Source, isSelected func(block uint64) bool) (layer, []byte, error) {
-	added := layer{layerID: layerID{w.sequence, time.Now().Unix(), rand.Uint64()}, blockCount: placement.CountBlocks(source.GetPosition().Size)}
+	added := layer{layerID: layerID{w.sequence, time.Now().Unix(), rand.Uint64()}, blockCount: placement.CountBlocks(source.GetPosition().Size), hash: hashSHA256}
 	digest := sha256.New()
 	var blocks []uint64
 	for block := range added.blockCount {
@@ -24,21 +25,21 @@ func (w *Writer) uploadLayer(ctx context.Context, source Source, isSelected func
 			blocks = append(blocks, block)
 		}
 		if len(blocks) == indexBlockCount || len(blocks) > 0 && block == added.blockCount-1 {
-			checksums, err := w.uploadBlocks(ctx, source, added, blocks)
+			digests, err := w.uploadBlocks(ctx, source, added, blocks)
 			if added.storedBlockCount += uint64(len(blocks)); err != nil {
 				w.discardLayer(ctx, added)
 				return layer{}, nil, err
 			}
-			hashChecksums(digest, checksums)
+			added.hash.writeDigests(digest, digests)
 			blocks = blocks[:0]
 		}
 	}
 	return added, digest.Sum(nil), nil
 }
 
-// uploadBlocks stores the next index of destination with its parts, and returns the checksums of blocks.
-func (w *Writer) uploadBlocks(ctx context.Context, source Source, destination layer, blocks []uint64) ([]uint64, error) {
-	s, checksums := w.series, make([]uint64, len(blocks))
+// uploadBlocks stores the next index of destination with its parts, and returns the digests of blocks.
+func (w *Writer) uploadBlocks(ctx context.Context, source Source, destination layer, blocks []uint64) ([]wire.BlockDigest, error) {
+	s, digests := w.series, make([]wire.BlockDigest, len(blocks))
 	tasks, taskCtx := errgroup.WithContext(ctx)
 	for offset := 0; offset < len(blocks); offset += partBlockCount {
 		s.archive.startPartTask(taskCtx, tasks, func() error {
@@ -47,14 +48,14 @@ func (w *Writer) uploadBlocks(ctx context.Context, source Source, destination la
 			if err := source.ReadBlocks(taskCtx, added.blocks, added.data); err != nil {
 				return err
 			}
-			copy(checksums[offset:], added.computeChecksums())
+			copy(digests[offset:], added.computeDigests(destination.hash))
 			return ignoreExisting(s.archive.writeValue(taskCtx, s.getPartKey(destination.layerID, destination.storedBlockCount+uint64(offset)), added))
 		})
 	}
 	if err := tasks.Wait(); err != nil {
 		return nil, err
 	}
-	return checksums, ignoreExisting(s.archive.writeValue(ctx, s.getIndexKey(destination.layerID, destination.storedBlockCount), &index{blocks, checksums}))
+	return digests, ignoreExisting(s.archive.writeValue(ctx, s.getIndexKey(destination.layerID, destination.storedBlockCount), &index{blocks, digests, destination.hash}))
 }
 
 // discardLayer deletes a layer that no manifest lists. A prune deletes whatever remains.

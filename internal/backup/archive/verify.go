@@ -104,7 +104,7 @@ func (s Series) verifyLayer(ctx context.Context, verified layer) error {
 				if err := s.archive.readValue(ctx, key, &stored); err != nil {
 					return err
 				}
-				if !slices.Equal(stored.blocks, expected.blocks[first:end]) || !slices.Equal(stored.computeChecksums(), expected.checksums[first:end]) {
+				if !slices.Equal(stored.blocks, expected.blocks[first:end]) || !slices.Equal(stored.computeDigests(verified.hash), expected.digests[first:end]) {
 					return fmt.Errorf("%w: object %s has other blocks than its index", ErrDamaged, key)
 				}
 				return nil

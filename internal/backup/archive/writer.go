@@ -24,15 +24,15 @@ const (
 // ErrConflict reports that another process has changed the series since the writer was opened.
 var ErrConflict = errors.New("another process has added a restore point meanwhile")
 
-// ChecksumSource supplies the checksums of one state of a database.
-type ChecksumSource interface {
-	// ReadChecksums fills checksums with delta.ComputeChecksum, for the seed 0, of the blocks from firstBlock on.
-	ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error
+// DigestSource supplies the digests of one state of a database.
+type DigestSource interface {
+	// ReadDigests fills digests with those of the blocks from firstBlock on.
+	ReadDigests(ctx context.Context, firstBlock uint64, digests []wire.BlockDigest) error
 }
 
 // Source is one committed state of a database. It must be safe for concurrent use.
 type Source interface {
-	ChecksumSource
+	DigestSource
 	GetPosition() wire.Position
 	GetHistory() *placement.History
 	// GetChecksumSeed returns that of the blocks in the database's records.
@@ -101,7 +101,7 @@ func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
 // IsCurrent reports whether a database at position needs no new point. One that has outlasted a loss needs one, so that its deletion can be recorded.
 func (w *Writer) IsCurrent(position wire.Position, history *placement.History) bool {
 	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) && w.Newest.scanTime > max(w.LogStartTime.UnixMicro(), 0) &&
-		!hasExpiredBlocks(w.Newest.layers, countStoredBlocks(w.Newest.layers), countBlocks(w.Newest.layers))
+		w.Newest.hasExactBlocks() && !hasExpiredBlocks(w.Newest.layers, countStoredBlocks(w.Newest.layers), countBlocks(w.Newest.layers))
 }
 
 // hasExpiredBlocks reports whether a state of blockCount blocks keeps overwritten ones in a base that is older than maxBaseAge.
@@ -137,7 +137,7 @@ func (w *Writer) AddState(ctx context.Context, name string, source Source, force
 	manifest := w.newManifest(name, source.GetPosition())
 	manifest.creationTime, manifest.lossTime = max(w.CreationTime.UnixMicro(), 0), max(w.LossTime.UnixMicro(), 0)
 	manifest.history, manifest.scanTime, manifest.checksumSeed = history.GetPosition(), w.openTime.UnixMicro(), source.GetChecksumSeed()
-	if w.Newest != nil && w.Newest.Position.Exists && !forcesBase {
+	if w.Newest != nil && w.Newest.Position.Exists && w.Newest.hasExactBlocks() && !forcesBase {
 		if upload, err := w.addIncrement(ctx, manifest, source); !errors.Is(err, errNeedsBase) && !errors.Is(err, ErrDamaged) {
 			return upload, err
 		}
@@ -172,7 +172,7 @@ func (w *Writer) addIncrement(ctx context.Context, manifest *Manifest, source So
 		return Upload{}, err
 	}
 	if !bytes.Equal(digest, changes.changedDigest) {
-		// A replica has listed another checksum than its block has.
+		// A replica has listed another digest than its block has.
 		w.discardLayer(ctx, increment)
 		return Upload{}, errNeedsBase
 	}

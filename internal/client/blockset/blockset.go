@@ -49,6 +49,15 @@ func (s Set) GetBlock(offset int) uint64 {
 	return s.First + uint64(offset)
 }
 
+// ListBlocks returns the blocks in a new slice.
+func (s Set) ListBlocks() []uint64 {
+	blocks := make([]uint64, s.GetCount())
+	for offset := range blocks {
+		blocks[offset] = s.GetBlock(offset)
+	}
+	return blocks
+}
+
 // CountBelow returns the number of blocks with an index below end.
 func (s Set) CountBelow(end uint64) int {
 	if s.List != nil {

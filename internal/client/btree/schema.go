@@ -2,10 +2,10 @@ package btree
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 )
 
 // SchemaCookieOffset locates the 32-bit counter by which SQLite notices a change of the schema.
@@ -43,7 +43,7 @@ func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
 	}
 	schema := Schema{Cookie: binary.BigEndian.Uint32(header[SchemaCookieOffset:]), Encoding: binary.BigEndian.Uint32(header[encodingOffset:])}
 	pageSize := int(header[pageSizeOffset])<<8 | int(header[pageSizeOffset+1]&1)<<16 // The value 1 means 65,536.
-	hasher := treeHasher{Hasher: xxh3.New(), usableSize: pageSize - int(header[reservedSizeOffset]), isVisited: map[uint32]bool{}}
+	hasher := treeHasher{Hash: sha256.New(), usableSize: pageSize - int(header[reservedSizeOffset]), isVisited: map[uint32]bool{}}
 	hasher.isReadable = hasher.usableSize >= minUsableSize
 	hasher.reader = treeReader{pageSize: pageSize, readAt: func(p []byte, offset int64) bool {
 		hasher.isReadable = hasher.isReadable && readAt(p, offset)
@@ -71,7 +71,7 @@ func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
 		}
 		schema.HasUnknownOptions = !hasher.isReadable
 	}
-	schema.Hash = hasher.Sum64()
+	schema.Hash = binary.LittleEndian.Uint64(hasher.Sum(nil))
 	return schema
 }
 
@@ -92,7 +92,7 @@ func encodeASCII(text string, encoding uint32) string {
 
 // treeHasher hashes each page at most once, so that it ends on any content. Its Write never fails.
 type treeHasher struct {
-	*xxh3.Hasher
+	hash.Hash
 	reader     treeReader
 	usableSize int
 	isVisited  map[uint32]bool

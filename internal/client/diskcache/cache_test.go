@@ -20,6 +20,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/client/diskcache/diskcachetest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta/deltatest"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
@@ -29,8 +30,11 @@ const (
 	capacity = 256
 )
 
+// generateBlock gives all versions of a block the same XXH3.
 func generateBlock(block, version uint64) []byte {
-	return bytes.Repeat(binary.LittleEndian.AppendUint64(nil, block<<32|version), blockSize/8)
+	content := bytes.Repeat(binary.LittleEndian.AppendUint64(nil, block), blockSize/8)
+	deltatest.SetCollidingFields(content[deltatest.FieldOffset:], uint16(version))
+	return content
 }
 
 func getKey(block uint64) blockcache.Key { return blockcache.Key{Namespace: 1, Block: block} }

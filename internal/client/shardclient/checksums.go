@@ -13,33 +13,44 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
-// ListChecksums asks one replica after another, once, for the checksums at the pin of the consecutive blocks of read.
-// A checksum is 0 if the replica that answers does not know it.
-func (p *Pin) ListChecksums(ctx context.Context, read BlockRead) (checksums []uint64, err error) {
+// ListDigests asks one replica after another, once, for the digests at the pin of read.Blocks, which are within one stripe.
+// A digest is unknown if the replica that answers has lost the block.
+func (p *Pin) ListDigests(ctx context.Context, read BlockRead) (digests []wire.BlockDigest, err error) {
 	ctx, cancel := context.WithTimeout(ctx, placement.ReplicaCount*timing.FirstAttemptTimeout)
 	defer cancel()
 	// The end of ctx does not interrupt a hedge delay, so the delays of all replicas must fit before its deadline.
 	deadline, _ := ctx.Deadline()
 	hedgeDelay := min(timing.MaxRetryDelay, time.Until(deadline)/placement.ReplicaCount)
-	request := &wire.ListChecksums{
-		Route: wire.Route{Name: p.name}, PinID: p.id,
-		FirstBlock: read.FirstBlock, BlockCount: uint64(read.BlockCount), MinVersion: read.MinVersion, MaxVersion: read.MaxVersion,
-	}
+	request := p.buildDigestRequest(read)
 	err = p.cluster.ReadFromAny(ctx, p.cluster.GetView(), cluster.HedgedRead{
 		Nodes: p.listReceivers(), TrafficClass: transport.ClassBulk, IsPrefetch: true, HedgeDelay: hedgeDelay,
 		BuildRequest: func(placement.NodeID) wire.Message { return request },
 		IsSuperseded: func(fanout.Response) bool { return false },
 		Check: func(response *fanout.Response) error {
-			list, err := wire.GetBody[*wire.ChecksumList](&response.Reply)
-			if err != nil {
-				return err
+			listed, err := getDigests(&response.Reply, request)
+			if err == nil {
+				digests = listed
 			}
-			if len(list.Checksums) != read.BlockCount {
-				return fmt.Errorf("reply has %d checksums, expected %d", len(list.Checksums), read.BlockCount)
-			}
-			checksums = list.Checksums
-			return nil
+			return err
 		},
 	})
-	return checksums, err
+	return digests, err
+}
+
+func (p *Pin) buildDigestRequest(read BlockRead) *wire.ListChecksums {
+	return &wire.ListChecksums{
+		Route: wire.Route{Name: p.name}, PinID: p.id, FirstBlock: read.Blocks[0], BlockCount: read.Blocks[len(read.Blocks)-1] + 1 - read.Blocks[0],
+		MinVersion: read.MinVersion, MaxVersion: read.MaxVersion, Blocks: read.Blocks,
+	}
+}
+
+func getDigests(reply *wire.Reply, request *wire.ListChecksums) ([]wire.BlockDigest, error) {
+	list, err := wire.GetBody[*wire.ChecksumList](reply)
+	if err != nil {
+		return nil, err
+	}
+	if len(list.Digests) != len(request.Blocks) {
+		return nil, fmt.Errorf("reply has %d digests, expected %d: a node of release 0.3.0 lists none", len(list.Digests), len(request.Blocks))
+	}
+	return list.Digests, nil
 }

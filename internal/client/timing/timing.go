@@ -135,7 +135,7 @@ const (
 	ChunkHedgeDelay        = 50 * time.Millisecond
 	// RecentBlocksTimeout is the wait for a replica's list of recent blocks, after which reads continue and the next replica is asked.
 	RecentBlocksTimeout = 30 * time.Millisecond
-	// RevalidationTimeout is a reader's wait for the checksums of its earlier blocks of a stripe, after which it fetches those again.
+	// RevalidationTimeout is a reader's wait for the digests of its earlier blocks of a stripe, after which it fetches those again.
 	RevalidationTimeout = 30 * time.Millisecond
 	// ChunkReadSlotTimeout is how long a read waits for those of other databases before it downloads a chunk.
 	ChunkReadSlotTimeout = 2 * time.Second

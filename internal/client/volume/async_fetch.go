@@ -87,7 +87,8 @@ func (f *AsyncFetch) receiveBlocks(reply *wire.BlockRange) {
 	}
 	var retained *wire.BlockRange
 	if reply != nil {
-		retained = &wire.BlockRange{Checksums: slices.Clone(reply.Checksums), Data: slices.Clone(reply.Data)}
+		retained = new(*reply)
+		retained.Checksums, retained.Data = slices.Clone(reply.Checksums), slices.Clone(reply.Data)
 	}
 	go func() {
 		mutex.Lock()

@@ -264,21 +264,21 @@ func (w *batchWriter) takeNextBlock(ctx context.Context, plan *batchPlan, change
 func (w *batchWriter) readNextChunk(ctx context.Context, current *cursor) ([]change, error) {
 	reference := current.chunks[0]
 	blocks := blockset.Range{First: reference.firstBlock, End: reference.lastBlock + 1}
-	buildChunk := func(file io.ReaderAt) ([]byte, error) {
+	buildChunk := func(file io.ReaderAt, encode func([]byte, func(blockVisitor) error) ([]byte, error)) ([]byte, error) {
 		if current.buffer == nil {
 			current.buffer = w.manager.acquireBuffer()
 		}
-		return w.getChunkStore().encodeChunk(*current.buffer, func(visit blockVisitor) error { return w.manager.visitFileBlocks(file, blocks, visit) })
+		return encode(*current.buffer, func(visit blockVisitor) error { return w.manager.visitFileBlocks(file, blocks, visit) })
 	}
 	if current.source != nil {
-		payload, err := buildChunk(current.source)
+		payload, err := buildChunk(current.source, w.getChunkStore().encodeBlocks)
 		if err != nil {
 			return nil, err
 		}
 		return decodeDeltas(payload, nil)
 	}
 	if current.spill != nil && blocks.GetCount() <= w.manager.limits.TransferBlockCount {
-		if payload, err := buildChunk(current.spill); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
+		if payload, err := buildChunk(current.spill, w.getChunkStore().encodeChunk); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
 			return decodeDeltas(payload, nil)
 		}
 	}

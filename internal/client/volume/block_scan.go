@@ -11,7 +11,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -19,7 +18,7 @@ import (
 // scanConcurrency is the number of requests that one call of a BlockScanner keeps in flight.
 const scanConcurrency = 8
 
-// BlockScanner reads whole blocks and their checksums without the cache, from a volume of OpenReader between
+// BlockScanner reads whole blocks and their digests without the cache, from a volume of OpenReader between
 // BeginRead and EndRead. Every block must start below the volume's size. It is safe for concurrent use.
 type BlockScanner struct{ *Volume }
 
@@ -71,76 +70,82 @@ func (s BlockScanner) planRequests(blocks []uint64) (requests []blockset.Set) {
 	return requests
 }
 
-// ReadChecksums fills checksums with delta.ComputeChecksum, for the seed 0, of the blocks from firstBlock on.
-// It reads only those blocks whose checksums it gets neither from the commit log nor from a replica.
-func (s BlockScanner) ReadChecksums(ctx context.Context, firstBlock uint64, checksums []uint64) error {
+// ReadDigests fills digests with those of the blocks from firstBlock on.
+// It downloads only the blocks that the commit log changes, and those whose digests no replica lists.
+func (s BlockScanner) ReadDigests(ctx context.Context, firstBlock uint64, digests []wire.BlockDigest) error {
 	readers, readerCtx := errgroup.WithContext(ctx)
 	readers.SetLimit(scanConcurrency)
-	end := firstBlock + uint64(len(checksums))
+	end := firstBlock + uint64(len(digests))
 	for next := firstBlock; next < end && readerCtx.Err() == nil; {
 		blocks := blockset.Range{First: next, End: min(end, s.findChecksumRange(next).End)}
 		readers.Go(func() (err error) {
 			defer panics.Capture(&err)
-			return s.readStripeChecksums(readerCtx, blocks, checksums[blocks.First-firstBlock:blocks.End-firstBlock])
+			return s.readStripeDigests(readerCtx, blocks, digests[blocks.First-firstBlock:blocks.End-firstBlock])
 		})
 		next = blocks.End
 	}
 	return cmp.Or(readers.Wait(), ctx.Err())
 }
 
-// findChecksumRange returns the stripe of block, or the part of it whose checksums one request can list.
+// findChecksumRange returns the stripe of block, or the part of it whose digests one request can list.
 func (d *database) findChecksumRange(block uint64) blockset.Range {
 	return blockset.FindTransfer(d.layout, wire.MaxListedChecksumCount, block)
 }
 
-// listKnownChecksums sets checksums[block-blocks.First] for each of blocks whose checksum the commit log or a replica has.
-func (r *reader) listKnownChecksums(ctx context.Context, blocks blockset.Set, checksums []uint64) error {
+// listKnownDigests returns one digest for each of blocks, which are in one findChecksumRange.
+// It is unknown if the commit log changes the block, or no replica lists it.
+func (r *reader) listKnownDigests(ctx context.Context, blocks blockset.Set) ([]wire.BlockDigest, error) {
 	content := r.state.takeSealedSnapshot()
 	defer r.state.releaseSnapshot()
-	copy(checksums, r.listPinnedChecksums(ctx, blocks.Range, &content))
 	chunks := chunkFinder{chunkStore: r.getChunkStore()}
 	defer chunks.releaseSlot()
+	unchanged := blocks.ListBlocks()
 	for _, sealed := range content.sealedLayers {
-		for offset := range blocks.GetCount() {
-			block := blocks.GetBlock(offset)
+		remaining := unchanged[:0]
+		for _, block := range unchanged {
 			if latest, err := chunks.findChange(sealed, block); err != nil {
-				return err
-			} else if latest != nil {
-				checksums[block-blocks.First] = latest.Checksum
+				return nil, err
+			} else if latest == nil {
+				remaining = append(remaining, block)
 			}
 		}
+		unchanged = remaining
 	}
-	return nil
+	digests := make([]wire.BlockDigest, blocks.GetCount())
+	for index, digest := range r.listPinnedDigests(ctx, unchanged, &content) {
+		digests[blocks.CountBelow(unchanged[index])] = digest
+	}
+	return digests, nil
 }
 
-func (s BlockScanner) readStripeChecksums(ctx context.Context, blocks blockset.Range, checksums []uint64) error {
-	if err := s.reader.listKnownChecksums(ctx, blockset.Set{Range: blocks}, checksums); err != nil {
+func (s BlockScanner) readStripeDigests(ctx context.Context, blocks blockset.Range, digests []wire.BlockDigest) error {
+	known, err := s.reader.listKnownDigests(ctx, blockset.Set{Range: blocks})
+	if err != nil {
 		return err
 	}
 	var unknownBlocks []uint64
-	for offset, checksum := range checksums {
-		if checksums[offset] ^= s.checksumSeed; checksum == 0 {
+	for offset, digest := range known {
+		if digests[offset] = digest; !digest.IsKnown() {
 			unknownBlocks = append(unknownBlocks, blocks.First+uint64(offset))
 		}
 	}
-	return s.visitBlocks(ctx, unknownBlocks, func(block uint64, content []byte) {
-		checksums[block-blocks.First] = delta.ComputeChecksum(0, block, content)
-	})
+	return s.visitBlocks(ctx, unknownBlocks, func(block uint64, content []byte) { digests[block-blocks.First] = wire.ComputeBlockDigest(content) })
 }
 
-// listPinnedChecksums returns nil if the shard is empty at the checkpoint, or no replica answers.
+// listPinnedDigests returns nil if the shard is empty at the checkpoint, or no replica answers.
 // The caller then reads the blocks, which repeats its requests, replaces a lost pin and reports a lasting failure.
-func (r *reader) listPinnedChecksums(ctx context.Context, blocks blockset.Range, content *snapshot) []uint64 {
-	shard := r.layout.GetShard(blocks.First)
+func (r *reader) listPinnedDigests(ctx context.Context, blocks []uint64, content *snapshot) []wire.BlockDigest {
+	if len(blocks) == 0 {
+		return nil
+	}
+	shard := r.layout.GetShard(blocks[0])
 	pin, release, err := r.session.(readerSession).BorrowPin(ctx, shard)
 	if err != nil {
 		return nil
 	}
 	defer release()
-	checksums, _ := pin.ListChecksums(ctx, quorum.BlockRead{
-		FirstBlock: blocks.First, BlockCount: blocks.GetCount(), MinVersion: content.checkpoint.GetShardVersion(shard), MaxVersion: content.head.LSN,
-	})
-	return checksums
+	digests, _ := pin.ListDigests(ctx, quorum.BlockRead{Blocks: blocks, MinVersion: content.checkpoint.GetShardVersion(shard), MaxVersion: content.head.LSN})
+	return digests
 }
 
 // GetPosition returns that of the last commit that the scanner reads.

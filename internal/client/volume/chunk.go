@@ -18,13 +18,29 @@ type chunkStore struct{ *database }
 
 func (d *database) getChunkStore() chunkStore { return chunkStore{d} }
 
-// encodeChunk appends to dst the chunk of the blocks that visitBlocks supplies.
-func (s chunkStore) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
+// encodeBlocks appends to dst the deltas of the blocks that visitBlocks supplies.
+func (s chunkStore) encodeBlocks(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
 	dst = append(dst, byte(wire.RecordDeltas))
 	err := visitBlocks(func(index uint64, content []byte) {
 		dst = delta.AppendWholeBlock(dst, index, delta.ComputeChecksum(s.checksumSeed, index, content), content)
 	})
 	return dst, err
+}
+
+// encodeChunk is encodeBlocks for an empty dst, with a mark. Only equal blocks then give one checksum.
+func (s chunkStore) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
+	payload, err := s.encodeBlocks(dst, visitBlocks)
+	if err != nil {
+		return nil, err
+	}
+	var last delta.Block
+	start := 1
+	for rest := payload[1:]; len(rest) > 0; last, rest, _ = delta.SplitBlock(rest) {
+		start = len(payload) - len(rest)
+	}
+	content := make([]byte, blockSize)
+	last.Apply(content)
+	return s.markPayload(payload, start, content), nil
 }
 
 func (s chunkStore) uploadChunk(visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {

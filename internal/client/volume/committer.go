@@ -79,6 +79,7 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 		}
 		return err
 	}
+	c.encoder.hasCommittedMark = c.encoder.hasCommittedMark || len(content.changes) > 0
 	c.counters.commits.Add(1)
 	c.counters.recordBytes.Add(uint64(len(record.Payload)))
 	c.installRecord(position, content)

@@ -19,6 +19,8 @@ type database struct {
 	// familyName is the result of placement.GetFamilyName for the shards, and decides checksumSeed.
 	familyName   string
 	checksumSeed uint64
+	// ownerToken is random for each open with a lease.
+	ownerToken uint64
 	// ctx bounds reads and background work. Volume.Close cancels it.
 	ctx      context.Context
 	isClosed atomic.Bool

@@ -26,6 +26,8 @@ type inlineEncoder struct {
 	buffer      []byte
 	// reservedSize is the part of the manager's memtableSize that the current payload holds.
 	reservedSize int64
+	// hasCommittedMark is set once a record of this owner has made the checksums of its successors unpredictable.
+	hasCommittedMark bool
 }
 
 func (e *inlineEncoder) startPayload() { e.buffer = append(e.buffer[:0], byte(wire.RecordDeltas)) }
@@ -139,6 +141,9 @@ func (e *inlineEncoder) appendDelta(dst []byte, index uint64, content []byte) []
 	// The checksum comes last, so that the comparison overlaps the cache misses of both blocks.
 	if len(dst) > start {
 		delta.SetChecksum(dst[start:], delta.ComputeChecksum(e.checksumSeed, index, content))
+		if start == 1 && !e.hasCommittedMark {
+			dst = e.markPayload(dst, start, content)
+		}
 	}
 	return dst
 }

@@ -117,7 +117,7 @@ func (f *fetch) addOlderChanges(findChange func(offset int) (*change, error)) er
 		}
 		if block.history = block.history.addOlderChanges(latest); !block.history.isComplete() {
 			remaining = append(remaining, block)
-		} else if !f.completeBlock(block, nil, 0) {
+		} else if !f.completeBlock(block, replicaBlock{}) {
 			return fmt.Errorf("%w: the commit log's copy of block %d has a wrong checksum", ErrCorrupt, block.index)
 		}
 	}
@@ -153,7 +153,7 @@ func (f *fetch) buildRead(blocks blockset.Set, minVersion uint64) quorum.BlockRe
 func (f *fetch) completeBlocks(blocks blockset.Set, reply *wire.BlockRange) error {
 	f.pending = slices.DeleteFunc(f.pending, func(block pendingBlock) bool {
 		offset := blocks.CountBelow(block.index)
-		return f.completeBlock(block, reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset])
+		return f.completeBlock(block, replicaBlock{reply.Data[offset*blockSize:][:blockSize], reply.Checksums[offset], reply.AppliedLSN, reply.MaxWrittenLSN})
 	})
 	if len(f.pending) > 0 {
 		return &quorum.CorruptBlockError{Block: f.pending[0].index}
@@ -182,18 +182,17 @@ func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 
 // completeBlock applies the block's history to a replica's copy, and delivers
 // the result if it has the expected checksum.
-func (f *fetch) completeBlock(block pendingBlock, content []byte, checksum uint64) bool {
-	r := f.reader
+func (f *fetch) completeBlock(block pendingBlock, stored replicaBlock) (isValid bool) {
+	content, seed := stored.content, f.reader.checksumSeed
 	if len(block.history) > 0 {
-		copy(f.scratch, content)
-		block.history.omitAppliedChanges(checksum).applyChanges(f.scratch)
-		content, checksum = f.scratch, block.history[0].Checksum
+		content, isValid = f.scratch, block.history.buildBlock(f.scratch, stored, seed)
+	} else {
+		isValid = delta.ComputeChecksum(seed, block.index, content) == stored.checksum
 	}
-	if delta.ComputeChecksum(r.checksumSeed, block.index, content) != checksum {
-		return false
+	if isValid {
+		f.deliverBlock(block.index, content)
 	}
-	f.deliverBlock(block.index, content)
-	return true
+	return isValid
 }
 
 // deliverBlock takes the content that block has at f.head.

@@ -33,14 +33,6 @@ func (h history) hasCopies() bool {
 	return slices.ContainsFunc(h, func(c *change) bool { return c.HasCopies() })
 }
 
-// omitAppliedChanges returns the changes that follow the content with checksum.
-func (h history) omitAppliedChanges(checksum uint64) history {
-	if index := slices.IndexFunc(h, func(c *change) bool { return c.Checksum == checksum }); index >= 0 && h.hasCopies() {
-		return h[:index]
-	}
-	return h
-}
-
 // unresolvedBlock is a block with copies whose delta belongs at offset in a part.
 type unresolvedBlock struct {
 	offset  int
@@ -90,7 +82,7 @@ func (w *batchWriter) resolveHistories(ctx context.Context, plan *batchPlan, his
 		receive(index, histories[index].appendResolvedUnion(nil, content))
 	}
 	for _, changes := range histories {
-		if block := (pendingBlock{changes[0].Index, changes}); !changes.isComplete() || !attempt.completeBlock(block, nil, 0) {
+		if block := (pendingBlock{changes[0].Index, changes}); !changes.isComplete() || !attempt.completeBlock(block, replicaBlock{}) {
 			attempt.pending, attempt.blocks.List = append(attempt.pending, block), append(attempt.blocks.List, block.index)
 		}
 	}
@@ -103,9 +95,9 @@ func (w *batchWriter) resolveHistories(ctx context.Context, plan *batchPlan, his
 	case !errors.Is(err, ErrCorrupt):
 		return fmt.Errorf("read %d blocks from block %d on to resolve their copies: %w", len(attempt.blocks.List), attempt.blocks.List[0], err)
 	case len(histories) == 1:
-		// The checksum alone keeps the block lost. An error would fail every checkpoint, and so stop all commits.
+		// No content has the checksum 0, so the block stays lost. An error would fail every checkpoint, and so stop all commits.
 		w.manager.logger.Error("a changed block is lost on every replica", "database", w.name, "error", err)
-		receive(0, delta.AppendBlock(nil, delta.Block{Index: histories[0][0].Index, Checksum: histories[0][0].Checksum}))
+		receive(0, delta.AppendBlock(nil, delta.Block{Index: histories[0][0].Index}))
 		return nil
 	}
 	// A replica refuses a whole request for one corrupt block.

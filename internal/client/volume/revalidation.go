@@ -7,11 +7,11 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // A reader whose next records a checkpoint has trimmed starts an empty cachedVersion, although most blocks of its previous one
-// are unchanged. One request for the checksums of a stripe shows which. See journal/client-miss-path.md.
+// are unchanged. One request for their digests in a stripe shows which. See journal/client-miss-path.md.
 
 // minRevalidatedBlockCount is the number of misses that take as long as that request.
 const minRevalidatedBlockCount = 8
@@ -54,19 +54,18 @@ func (r *reader) revalidateStripe(missedBlock uint64) {
 	defer cancel()
 	head, _ := r.state.getHead()
 	attempt := fetch{reader: r, snapshot: snapshot{head: head}, missed: stripe}
-	blocks := blockset.WrapList(candidates)
-	checksums := make([]uint64, blocks.End-blocks.First)
-	if r.listKnownChecksums(ctx, blocks, checksums) != nil {
+	digests, err := r.listKnownDigests(ctx, blockset.WrapList(candidates))
+	if err != nil {
 		return
 	}
 	content := make([]byte, blockSize)
-	for _, block := range candidates {
+	for index, block := range candidates {
 		key := blockcache.Key{Namespace: source, Block: block}
 		priority, isFound := cache.Visit(key, func(cached []byte) { copy(content, cached) })
 		if !isInUse {
 			cache.Remove(key)
 		}
-		if isFound && delta.ComputeChecksum(r.checksumSeed, block, content) == checksums[block-blocks.First] {
+		if isFound && wire.ComputeBlockDigest(content) == digests[index] {
 			r.state.mutex.Lock()
 			attempt.cacheBlockLocked(block, content, max(priority, blockcache.UsedOnce))
 			r.state.mutex.Unlock()

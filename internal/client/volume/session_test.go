@@ -138,7 +138,9 @@ func (s *modelSession) GetName() string             { return databaseName }
 func (s *modelSession) GetLayout() placement.Layout { return s.layout }
 
 func (s *modelSession) GetStatus() (status quorum.SessionStatus) {
-	s.update(func() { status = quorum.SessionStatus{Epoch: s.ownEpoch, LSN: s.head.LSN} })
+	s.update(func() {
+		status = quorum.SessionStatus{Epoch: s.ownEpoch, LSN: s.head.LSN, Owner: wire.Owner{Token: s.ownEpoch}}
+	})
 	return status
 }
 
@@ -202,7 +204,9 @@ func (*modelSession) ConfirmChunks(context.Context) (bool, error) { return true,
 func (s *modelSession) WriteChunk(payload []byte) (id wire.ChunkID, err error) {
 	err = s.call("WriteChunk", func() error {
 		id = wire.ChunkID{LSN: s.head.LSN + 1, Checksum: wire.ComputeChunkChecksum(payload)}
-		s.chunks[id] = slices.Clone(payload)
+		if s.chunks[id] == nil { // A member keeps its first copy.
+			s.chunks[id] = slices.Clone(payload)
+		}
 		return nil
 	})
 	return id, err

@@ -62,7 +62,7 @@ type Volume struct {
 
 // newVolume builds the volume of a session, or closes the session.
 func (m *Manager) newVolume(ctx context.Context, opened session, recovery *quorum.Recovery) (*Volume, error) {
-	v := &Volume{database: database{manager: m, session: opened, name: opened.GetName(), layout: opened.GetLayout()}}
+	v := &Volume{database: database{manager: m, session: opened, name: opened.GetName(), layout: opened.GetLayout(), ownerToken: opened.GetStatus().Owner.Token}}
 	if err := v.state.recoverState(&v.database, recovery); err != nil {
 		return nil, errors.Join(fmt.Errorf("open database %q: %w", v.name, err), opened.Close(ctx, nil))
 	}

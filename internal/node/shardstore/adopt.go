@@ -91,11 +91,7 @@ func (s *Store) visitStoredBlocks(shard *shard, slots []slot, visit func(index s
 		for count := 0; len(slots) > 0; slots = slots[count:] {
 			count, _ = slices.BinarySearch(slots, getWindowSpan(slots[0], maxBlockCount).end)
 			w.deltas = w.overlay.consumeDeltas(w.deltas, slots[0])
-			w.loadTable(span{slots[0], slots[count-1] + 1}, func(*windowBlock) bool { return false })
-			for _, index := range slots[:count] {
-				w.blocks[index-w.first].isSelected = true
-			}
-			s.loadContent(w, w.getBuffer())
+			w.loadSlots(slots[:count])
 			for _, index := range slots[:count] {
 				if err := visit(index, w.blocks[index-w.first], getBlockContent(w.buffer, int(index-w.first))); err != nil {
 					return err

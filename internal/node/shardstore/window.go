@@ -256,6 +256,15 @@ func (s *Store) loadContent(w *window, content []byte) (lostCount int) {
 	return lostCount
 }
 
+// loadSlots moves the window forward to the ascending slots, which share a table page, and loads their content into its buffer.
+func (w *window) loadSlots(slots []slot) {
+	w.loadTable(span{slots[0], slots[len(slots)-1] + 1}, func(*windowBlock) bool { return false })
+	for _, index := range slots {
+		w.blocks[index-w.first].isSelected = true
+	}
+	w.store.loadContent(w, w.getBuffer())
+}
+
 // computeDigest follows loadContent into the window's buffer, and returns the digest of the selected block at index unless that is lost.
 func (w *window) computeDigest(index int) (digest wire.BlockDigest) {
 	if !w.blocks[index].isLost {

@@ -149,11 +149,12 @@ func CodeFixed64(c *Codec, field *uint64) {
 
 // CodeFixedBytes codes all of field, without its length.
 func CodeFixedBytes(c *Codec, field []byte) {
-	if !c.isDecoding {
+	switch {
+	case !c.isDecoding:
 		c.buffer = append(c.buffer, field...)
-	} else if c.isFieldAbsent() {
+	case c.isFieldAbsent():
 		clear(field)
-	} else {
+	default:
 		copy(field, c.consumeBytes(uint64(len(field))))
 	}
 }

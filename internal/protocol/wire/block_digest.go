@@ -18,3 +18,12 @@ func (d BlockDigest) IsKnown() bool { return d != BlockDigest{} }
 
 // CodeFields implements codec.Value.
 func (d *BlockDigest) CodeFields(c *codec.Codec) { codec.CodeFixedBytes(c, d[:]) }
+
+// codeDigests codes a list in whose place earlier versions have checksums. It sends those peers none, and discards theirs.
+func codeDigests(c *codec.Codec, digests *[]BlockDigest) {
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, digests)
+	} else {
+		codec.CodeSlice(c, new([]uint64), codec.CodeFixed64)
+	}
+}

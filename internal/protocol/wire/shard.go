@@ -214,12 +214,7 @@ func (r *ReadChanges) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.Shard)
 	codec.CodeInteger(c, &r.Since)
 	codec.CodeInteger(c, &r.FirstBlock)
-	if c.HasVersion(version5) {
-		codec.CodeValues(c, &r.KnownDigests)
-	} else {
-		// Earlier versions have checksums here, which cannot show that a block is equal.
-		codec.CodeSlice(c, new([]uint64), codec.CodeFixed64)
-	}
+	codeDigests(c, &r.KnownDigests)
 }
 
 // GetType implements Message.

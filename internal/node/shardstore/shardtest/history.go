@@ -159,11 +159,18 @@ func (h *History) VerifyPin(store shardstore.Interface, pinID, version uint64) e
 		if err != nil {
 			return nil, err
 		}
-		list, err := store.ListChecksums(&wire.ListChecksums{
+		listRequest := &wire.ListChecksums{
 			Route: request.Route, PinID: pinID, FirstBlock: request.FirstBlock, BlockCount: uint64(request.BlockCount), MinVersion: version, MaxVersion: version,
-		})
-		if err == nil && !slices.EqualFunc(list.Checksums, blocks.Checksums, func(listed, read uint64) bool { return listed == read || read == 0 }) {
-			err = fmt.Errorf("the checksums from block %d are listed as %x, expected %x", request.FirstBlock, list.Checksums, blocks.Checksums)
+		}
+		expected := make([]wire.BlockDigest, request.BlockCount)
+		for offset, checksum := range blocks.Checksums {
+			if listRequest.Blocks = append(listRequest.Blocks, request.FirstBlock+uint64(offset)); checksum != 0 {
+				expected[offset] = wire.ComputeBlockDigest(blocks.Data[offset*placement.BlockSize:][:placement.BlockSize])
+			}
+		}
+		list, err := store.ListChecksums(listRequest)
+		if err == nil && !slices.Equal(list.Digests, expected) {
+			err = fmt.Errorf("the digests from block %d are listed as %x, expected %x", request.FirstBlock, list.Digests, expected)
 		}
 		return blocks, err
 	}))
