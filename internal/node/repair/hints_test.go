@@ -87,3 +87,29 @@ func TestHintsPatchABlockThatEveryReplicaHasLost(t *testing.T) {
 		c.requireRepairAfterHolderReturns()
 	})
 }
+
+// Replica 3 is down, and the standby has a copy in place of its hints.
+func TestStandbyErasesItsCopyOfADeletedDatabase(t *testing.T) {
+	for name, newBlockCount := range map[string]int{"deleted": 0, "created again": 2} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, repair.Options{})
+				c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0, 3)
+				c.nodes[3].isUnreachable.Store(true)
+				c.commitTo(100, 0, 1, 2, 3, 4)
+				c.commitTo(100, 7, 1, 2, 4)
+				time.Sleep(time.Minute)
+				c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
+
+				c.commitTo(0, 0, 1, 2)
+				if newBlockCount > 0 {
+					c.commitTo(newBlockCount, 0, 1, 2)
+					c.writeHints(0)
+				}
+				time.Sleep(time.Minute)
+				state, _ := c.nodes[4].store.GetState(testKey)
+				require.LessOrEqual(t, state.BlockCount, uint64(newBlockCount))
+			})
+		})
+	}
+}

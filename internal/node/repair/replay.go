@@ -79,6 +79,7 @@ func (r *Repairer) replayNextBatch(ctx context.Context, t *task, version uint64)
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
 func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *placement.Node) error {
 	transfer := r.store.StartTransfer(key)
+	transfer.RequireWholeAddedBlocks()
 	err := r.visitHintParts(ctx, key, source, transfer.GetRequest().Since, func(hint *wire.Hint) error {
 		return r.applyHint(ctx, transfer, hint, source.ID == r.options.NodeID)
 	})

@@ -38,6 +38,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		if isHolder(inventory.group, r.options.NodeID) {
 			held, differences = append(held, inventory), append(differences, r.planRepairs(clusterMap, inventory, own))
 		} else {
+			own = r.dropReplacedShards(inventory, own)
 			compactions, unhinted := r.planHintCompactions(inventory, own)
 			tasks = append(tasks, compactions...)
 			if !inventory.group.IsDemoted(r.options.NodeID) {
@@ -181,17 +182,47 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 			continue
 		}
 		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}
-		err := r.store.DropShard(key, slices.Min(versions))
-		if err == nil {
-			r.dropCount.Add(1)
-			// A running copy would start again from its next source.
-			r.copyQueue.cancelRunningTask(key)
-			r.shortQueue.cancelRunningTask(key)
-		} else if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
+		err := r.dropShard(key, slices.Min(versions))
+		if errors.Is(err, wire.StatusShardAhead) && r.isDamaged(key) {
 			err = r.discardUnneededVersion(ctx, key, slices.Max(versions))
 		}
 		if err != nil && !errors.Is(err, wire.StatusShardAhead) {
 			r.options.Logger.Warn("dropping a shard failed", "error", err)
 		}
 	}
+}
+
+// dropReplacedShards deletes the shards of a node that is no holder whose content the database has given up, even while a replica is down.
+// A peer then has a later version that is empty, or hints that need no base. It returns the other shards.
+func (r *Repairer) dropReplacedShards(inventory *groupInventory, own []wire.ShardState) []wire.ShardState {
+	replacingVersions := make(map[shardstore.Key]uint64)
+	for _, answer := range append([]listing{{hints: r.options.Hints.ListRanges(inventory.group.Index)}}, inventory.listings...) {
+		for _, state := range answer.shards {
+			if key := shardstore.GetKey(&state); state.BlockCount == 0 {
+				replacingVersions[key] = max(replacingVersions[key], state.AppliedLSN)
+			}
+		}
+		for _, hint := range answer.hints {
+			if key := (shardstore.Key{Name: hint.Name, Shard: hint.Shard}); hint.Base == 0 {
+				replacingVersions[key] = max(replacingVersions[key], hint.Target)
+			}
+		}
+	}
+	return slices.DeleteFunc(own, func(state wire.ShardState) bool {
+		key := shardstore.GetKey(&state)
+		isCurrentMap := r.options.GetMap().Groups[inventory.group.Index].Generation == inventory.group.Generation
+		return isCurrentMap && state.BlockCount > 0 && state.MaxWrittenLSN < replacingVersions[key] && !r.store.IsPinned(key) && r.dropShard(key, state.AppliedLSN) == nil
+	})
+}
+
+// dropShard deletes a replica unless its version is above maxVersion.
+func (r *Repairer) dropShard(key shardstore.Key, maxVersion uint64) error {
+	err := r.store.DropShard(key, maxVersion)
+	if err == nil {
+		r.dropCount.Add(1)
+		// A running copy would start again from its next source.
+		r.copyQueue.cancelRunningTask(key)
+		r.shortQueue.cancelRunningTask(key)
+	}
+	return err
 }

@@ -66,6 +66,7 @@ type RepairInterface interface {
 // Receiver is the receiving side of one copy of a replica. Its methods are documented at Transfer.
 type Receiver interface {
 	AllowReplacement(version uint64)
+	RequireWholeAddedBlocks()
 	CanAdoptRelative() bool
 	AdoptRelative(*wire.RelativeList) error
 	GetRequest() *wire.ReadChanges

@@ -89,7 +89,7 @@ func (s *Store) forkPinnedVersion(version *pinnedVersion, key Key, epoch uint64,
 		return err
 	}
 	return f.continueStream(func(shard *shard) error {
-		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: 1, lastPartTime: time.Now()}
+		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: 1, lastPartTime: time.Now(), definedEnd: shard.countSlots(f.blockCount)}
 		return nil
 	})
 }

@@ -102,6 +102,8 @@ func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 			for index, block := range w.blocks[:w.getSize()] {
 				if !block.isLost {
 					result.Checksums[offset+index] = block.checksum
+				} else {
+					clear(getBlockContent(result.Data, offset+index)) // The bytes may be those of a relative.
 				}
 			}
 		}

@@ -118,6 +118,8 @@ type stream struct {
 	target       uint64
 	nextIndex    uint32
 	lastPartTime time.Time
+	// definedEnd is the result of extendDefinedSlots.
+	definedEnd slot
 }
 
 func newShard(key Key, layout placement.Layout) *shard {

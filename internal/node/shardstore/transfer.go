@@ -41,6 +41,9 @@ type Transfer struct {
 	firstKnownSlot slot
 	// replacingVersion is the argument of AllowReplacement, or 0.
 	replacingVersion uint64
+	// definedEnd is the result of extendDefinedSlots, if requiresWholeAddedBlocks.
+	definedEnd               slot
+	requiresWholeAddedBlocks bool
 	// blockCount is the number of blocks in the pages so far.
 	blockCount int
 }
@@ -50,6 +53,9 @@ func (s *Store) StartTransfer(key Key) Receiver {
 	state, _ := s.GetState(key)
 	return &Transfer{store: s, baseVersion: state.AppliedLSN, request: wire.ReadChanges{Name: key.Name, Shard: key.Shard, Since: state.AppliedLSN}}
 }
+
+// RequireWholeAddedBlocks precedes the first page if the pages are a client's batch, which ApplyPage then checks as WritePart does.
+func (t *Transfer) RequireWholeAddedBlocks() { t.requiresWholeAddedBlocks = true }
 
 // GetRequest returns the request for the next page.
 func (t *Transfer) GetRequest() *wire.ReadChanges {
@@ -87,6 +93,11 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		t.source, t.startsPass = new(page.State), false
 	}
 	isLast := page.IsLastPage && shard.countSlots(page.State.BlockCount) >= shard.countSlots(t.source.BlockCount)
+	if t.requiresWholeAddedBlocks {
+		if t.definedEnd, err = shard.extendDefinedSlots(t.definedEnd, added, isLast, t.source.BlockCount); err != nil {
+			return err
+		}
+	}
 	next := shard.header
 	next.Epoch, next.MaxWrittenLSN = max(next.Epoch, page.State.Epoch), max(next.MaxWrittenLSN, page.State.MaxWrittenLSN)
 	if isLast {

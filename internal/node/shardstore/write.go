@@ -66,6 +66,13 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 	if isApplied, err := s.checkPartOrder(shard, part); isApplied || err != nil {
 		return err
 	}
+	var definedEnd slot
+	if part.Index > 0 {
+		definedEnd = shard.stream.definedEnd
+	}
+	if definedEnd, err = shard.extendDefinedSlots(definedEnd, added, part.IsLast, part.BlockCount); err != nil {
+		return err
+	}
 	next, hadContent := shard.header, shard.countSlots(shard.header.BlockCount) > 0 || shard.replacedSerial.Load() > 0
 	next.MaxWrittenLSN = part.Target
 	if part.IsLast {
@@ -80,7 +87,7 @@ func (s *Store) WritePart(name string, index placement.ShardIndex, epoch uint64,
 		return err
 	}
 	if !part.IsLast {
-		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: part.Index + 1, lastPartTime: time.Now()}
+		shard.stream = stream{id: part.StreamID, target: part.Target, nextIndex: part.Index + 1, lastPartTime: time.Now(), definedEnd: definedEnd}
 	}
 	return nil
 }
