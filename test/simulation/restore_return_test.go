@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -370,4 +371,22 @@ func listReturningNodeMutations() []mutation {
 			Path: "internal/protocol/placement/history.go", Function: "MergeHistory", Statement: "if !other.CoversPosition(h.GetPosition()) { return h, nil }",
 		}, "TestPausedNodeAnswersNoClientAfterARestore", "have replaced this process"},
 	}
+}
+
+// No tick and no report separates the snapshot from E's last writes, so its position is one that a power loss also gives.
+func TestKnownBugReturningNodeReplacesLaterCommits(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		absent, restoreServers := s.getMember('A'), s.copyServers("BCDE")
+		s.databases = nil
+		s.commitInNewProcess(lostValues)
+		absent.shutDownMachine()
+		restoreServers()
+		s.commitInNewProcess("N")
+		absent.startProcess()
+		time.Sleep(time.Minute)
+		databases := s.startOperatorAtMember('B')
+		defer databases.Close()
+		knownbug.ExpectFailure(t, "a returning node replaces later commits by lost ones", s.checkValueIn(databases, 'N'))
+	})
 }
