@@ -19,7 +19,7 @@ The rule is now: a checksum detects damage, and nothing is skipped because two c
 | Chunks | A large transaction that changed a block after its early upload got the same chunk ID, and the members kept the first chunk. A checkpoint took an outdated block from the spill file | A mark, see below |
 | Deltas with copies | After a takeover, or in a reader, a change was omitted if the replica's block had the checksum of that change or a later one. The checkpoint then stored the old block | The replica's versions decide |
 | The replay of a hint | An older delta was applied to a later block | The block's stamp decides, or the replay fails and the replica copies the block |
-| The disk cache | After a lost write, an older content of the block passed | `hash/maphash` with a random seed |
+| The disk cache | After a lost write, an older content of the block passed | GMAC under a random key |
 | `import --skip-existing`, and the verification of imports and exports | A different file counted as imported | SHA-256 |
 | The schema of a connection with `reacquire=1` | Not shown | 64 bits of SHA-256 |
 | The chain of records | After a restore of disks, two owners can have one epoch, so two chosen commits could have one position. Not shown on a cluster | A mark |
@@ -34,6 +34,7 @@ Each chunk has one, and so does an owner's first record with deltas, on whose ch
 | Seed XXH3 by the name | A tenant knows its name, and clones share the seed |
 | Skip a block by its stamp | Stamps are upper bounds after a copy, and mean nothing across a restore of disks that nobody has noticed |
 | A new checksum for records and chunks | Every node and client must understand it first, and 64 bits of any public hash allow a birthday search |
+| `hash/maphash` for the disk cache | Built first. The simulation gives the runtime constant hash keys, under which different blocks collided, and a tenth of the seeds read wrong bytes |
 | Repair differing replicas by majority | After two replacements the majority is wrong. `picket db compare` lets the operator choose |
 
 ## Earlier releases

@@ -1,6 +1,6 @@
 // Package diskcache keeps the blocks that a blockcache.Cache evicts in an unlinked file on a local disk.
 //
-// The file is a circular log of blocks without any metadata. The index, in memory, has a secretly seeded checksum of each block's key and content,
+// The file is a circular log of blocks without any metadata. The index, in memory, has a keyed checksum of each block's key and content,
 // and a change of the block removes that entry. So whatever the disk returns is either the current content or a miss.
 // Only a Read waits for the disk, and for at most ReadTimeout. See journal/disk-cache.md.
 package diskcache
@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io/fs"
 	"log/slog"
 	"sync"
@@ -59,8 +58,7 @@ type Cache struct {
 	scheduler readScheduler
 	readPool  sync.Pool
 	cancel    context.CancelFunc
-
-	checksumSeed maphash.Seed
+	hasher    blockHasher
 
 	logger         *slog.Logger
 	warningLimiter *rate.Limiter
@@ -75,11 +73,14 @@ func New(options Options) (*Cache, error) {
 	if options.Size < MinSize || options.Size > MaxSize {
 		return nil, fmt.Errorf("the size is %d bytes, expected %d to %d", options.Size, MinSize, int64(MaxSize))
 	}
-	c := &Cache{checksumSeed: maphash.MakeSeed(), logger: options.Logger, warningLimiter: rate.NewLimiter(rate.Every(time.Minute), 1)}
+	c := &Cache{logger: options.Logger, warningLimiter: rate.NewLimiter(rate.Every(time.Minute), 1)}
 	c.readPool.New = func() any { return &Read{cache: c} }
 	c.log.initialize(uint64(options.Size / blockSize))
 	c.scheduler.hasWork = make(chan struct{}, 1)
 	var err error
+	if c.hasher, err = newBlockHasher(); err != nil {
+		return nil, err
+	}
 	if c.index, err = newIndex(c.log.capacity, &c.log.end); err != nil {
 		return nil, err
 	}
@@ -145,7 +146,7 @@ func (c *Cache) StoreBlock(key blockcache.Key, content []byte) {
 		return
 	}
 	if position, isAppended := c.log.appendBlock(content); isAppended {
-		c.index.addEntry(hash, entry{position, hash.computeChecksum(c.checksumSeed, content)})
+		c.index.addEntry(hash, entry{position, c.hasher.computeChecksum(hash, content)})
 	} else {
 		c.droppedCount.Add(1)
 	}

@@ -3,7 +3,6 @@ package diskcache
 import (
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,11 +35,6 @@ func hashKey(key blockcache.Key) keyHash {
 }
 
 func (h keyHash) getTag() uint32 { return max(uint32(h.Hi), unusedTag+1) }
-
-// computeChecksum needs a secret seed: after a lost write or a wrap of the log, the file can hold another content of the same block.
-func (h keyHash) computeChecksum(seed maphash.Seed, content []byte) uint64 {
-	return maphash.Bytes(seed, content) ^ h.Lo
-}
 
 // entry describes a block of the blockLog.
 type entry struct{ position, checksum uint64 }

@@ -80,7 +80,7 @@ func (r *Read) VisitBlocks(visit func(block uint64, content []byte)) {
 		return
 	}
 	for index, block := range r.blocks {
-		if content := r.buffer[index*blockSize:][:blockSize]; block.hash.computeChecksum(r.cache.checksumSeed, content) == block.checksum {
+		if content := r.buffer[index*blockSize:][:blockSize]; r.cache.hasher.computeChecksum(block.hash, content) == block.checksum {
 			r.cache.hitCount.Add(1)
 			visit(block.index, content)
 		} else if current, isFound := r.cache.index.findEntry(block.hash); isFound && current == block.entry { // Else the log may have overwritten it.
