@@ -11,8 +11,9 @@ Models that tested the assumptions about S3, other systems' bug reports and susp
 | A command of root on a `file://` backup | The service could not read the new files | They go to the descriptor's owner |
 | Databases that had grown in the log | `restore --all` overfilled `$TMPDIR` | It reserves the largest size in the log |
 
+The first fix covered only bundles. Four of 60 seeds of `TestClaimsHoldOnAFaultyBucket` then showed the same for a pruned segment. A rewritten segment now gets a receipt too, and `verify` ignores the marker of an expired one.
 Delaying the deletion of bundles was rejected, because a service repeats a write for as long as an outage lasts.
 
 **Cost.** One more object for each regrouping, for a day. A restore into a cluster reads the directories of the segments twice.
 
-**Tests.** `TestRepeatedMarkerAndUnreadableBundleBlockNoRestore`, `TestFalseAbsenceNeitherShortensARestoreNorMisleadsAPrune`, `TestSuperuserGivesNewFilesToTheOwnerOfTheBackup` and `TestMaxSizeIncludesGrowthInTheLog`.
+**Tests.** `TestRepeatedMarkerAndUnreadableBundleBlockNoRestore`, `TestFalseAbsenceNeitherShortensARestoreNorMisleadsAPrune`, `TestRepeatedMarkerOfAPrunedSegmentIsNoDamage`, `TestSuperuserGivesNewFilesToTheOwnerOfTheBackup` and `TestMaxSizeIncludesGrowthInTheLog`.

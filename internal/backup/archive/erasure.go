@@ -85,6 +85,9 @@ func (s Series) trimSegment(ctx context.Context, segment *logObject, oldest *Man
 			return err
 		}
 	}
+	if err := s.archive.writeReceipt(ctx, []*logObject{segment}); err != nil {
+		return err
+	}
 	_, err = s.archive.deleteObjects(ctx, segment.listDeletionOrder())
 	return err
 }

@@ -118,3 +118,26 @@ func TestMaxSizeIncludesGrowthInTheLog(t *testing.T) {
 		require.Equal(f, f.database.position.Size, maxSize)
 	})
 }
+
+func TestRepeatedMarkerOfAPrunedSegmentIsNoDamage(t *testing.T) {
+	t.Parallel()
+	// The prune rewrites the segment if it has records after the base, and deletes it otherwise.
+	for laterCount := range 2 {
+		runLogTest(t, nil, func(f *logFixture) {
+			records := f.commitRecords(1)
+			time.Sleep(time.Second)
+			f.runPass(true)
+			f.states[time.Now().Unix()] = f.database
+			f.storeBundle(append(records, f.commitRecords(laterCount)...))
+			require.NoError(f, f.tryRegroup(f.series))
+			markerKey := f.listLogKeys(f.series.getKey(logDirectory, ""))[0] + markerSuffix
+			f.pruneUntil(time.Now())
+			require.NoError(f, f.series.archive.writeObject(f.Context(), markerKey, nil))
+			f.expectRestore(time.Now().Unix(), time.Now().Unix())
+			verified, err := f.series.Verify(f.Context())
+			require.NoError(f, errors.Join(append(verified.Problems, err)...))
+			f.pruneUntil(time.Now())
+			require.NotContains(f, f.listKeys(), markerKey)
+		})
+	}
+}

@@ -62,7 +62,10 @@ func (a *Archive) readLogIndex(ctx context.Context, parent string, objects []*lo
 		case errors.Is(err, ErrDamaged):
 			index.damaged = append(index.damaged, damagedObject{objects[objectIndex], err})
 		case errors.Is(err, errRemoved):
-			index.isRemoved[objects[objectIndex].key] = true
+			// A marker alone was already obsolete at the listing.
+			if object := objects[objectIndex]; object.hasContent {
+				index.isRemoved[object.key] = true
+			}
 		default:
 			return err
 		}

@@ -164,7 +164,13 @@ func (s Series) planPrune(ctx context.Context, cutoff time.Time, prefix string, 
 		}
 	}
 	for _, segment := range segments {
-		if isSegmentExpired(segment, plan.oldest, cutoff) {
+		isObsolete := isSegmentExpired(segment, plan.oldest, cutoff)
+		if !isObsolete && segment.hasMarker && !segment.hasContent {
+			if isObsolete, err = s.archive.hasReceipt(ctx, segment); err != nil {
+				return err
+			}
+		}
+		if isObsolete {
 			plan.keys = append(plan.keys, segment.listDeletionOrder()...)
 		} else if plan.oldest != nil && len(plan.oldest.layers) <= 1 && !oldest.Time.After(cutoff) && segment.hasMarker && segment.firstTime < plan.oldest.GetScanTime().UnixMicro() {
 			plan.straddling = append(plan.straddling, segment)

@@ -14,7 +14,7 @@ import (
 )
 
 // A delayed or repeated request can create the marker of a bundle that a regrouping has already deleted. So a regrouping first
-// stores a receipt with the keys of its bundles, which tells such a marker from that of a lost bundle.
+// stores a receipt with the keys of its bundles, which tells such a marker from that of a lost bundle. So does a prune that rewrites a segment.
 const (
 	receiptDirectory = "moved"
 	// receiptNameFormat has the creation time, the bounds of the bundles' first times, and a random number.
@@ -56,7 +56,7 @@ func (a *Archive) listReceipts(ctx context.Context) (receipts []receiptName, err
 	return receipts, err
 }
 
-// hasReceipt reports whether a regrouping has replaced bundle.
+// hasReceipt reports whether other objects have replaced bundle, which may also be a segment.
 func (a *Archive) hasReceipt(ctx context.Context, bundle *logObject) (bool, error) {
 	receipts, err := a.listReceipts(ctx)
 	for _, name := range receipts {

@@ -29,9 +29,13 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 		result.Problems = append(result.Problems, err)
 	}
 	layerErrors := map[layerID]error{}
+	var manifests []*Manifest
 	for pointIndex, point := range points {
 		manifest, err := s.ReadManifest(ctx, point)
 		errs := []error{err}
+		if err == nil && !point.IsDeleted {
+			manifests = append(manifests, manifest)
+		}
 		if err == nil {
 			result.Name = manifest.Name
 			for _, used := range manifest.layers {
@@ -53,7 +57,10 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 		}
 		result.PointCount++
 	}
-	problems, err := s.archive.verifyLogObjects(ctx, s.getKey(logDirectory, ""), 1)
+	problems, err := s.archive.verifyLogObjects(ctx, s.getKey(logDirectory, ""), 1, func(segment *logObject) bool {
+		// A repeated request can create the marker of a segment that has expired.
+		return !segment.hasContent && (len(manifests) == 0 || manifests[0].supersedesRecords(segment.tag, segment.lastTime))
+	})
 	result.Problems = append(result.Problems, problems...)
 	return result, err
 }
@@ -61,14 +68,15 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 // VerifyBundles returns an error in problems for each damaged bundle. err means that the check is incomplete.
 // It precedes Series.Verify, because a regrouping moves records to the series.
 func (a *Archive) VerifyBundles(ctx context.Context) (problems []error, err error) {
-	return a.verifyLogObjects(ctx, logDirectory, regroupConcurrency)
+	return a.verifyLogObjects(ctx, logDirectory, regroupConcurrency, func(*logObject) bool { return false })
 }
 
-func (a *Archive) verifyLogObjects(ctx context.Context, parent string, concurrency int) (problems []error, err error) {
+func (a *Archive) verifyLogObjects(ctx context.Context, parent string, concurrency int, isSkipped func(*logObject) bool) (problems []error, err error) {
 	objects, err := a.listLogObjects(ctx, parent)
 	if err != nil {
 		return nil, err
 	}
+	objects = slices.DeleteFunc(objects, isSkipped)
 	problems = make([]error, len(objects))
 	err = runInParallel(ctx, concurrency, len(objects), func(ctx context.Context, index int) error {
 		if _, _, err := a.readLogObject(ctx, objects[index]); errors.Is(err, ErrDamaged) {
