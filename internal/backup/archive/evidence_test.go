@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestDamagedBundleStaysWhileARestoreNeedsIt(t *testing.T) {
@@ -78,6 +79,14 @@ func TestRestoreFailsBeforePointsThatAClockHasPostdated(t *testing.T) {
 	}
 }
 
+func (f *logFixture) findLossTime() time.Time {
+	writer, err := f.series.OpenWriter(f.Context())
+	require.NoError(f, err)
+	tip, err := writer.FindTip(f.Context(), f.series.NewLogReader(), f.database.position, f.database.GetHistory())
+	require.NoError(f, err)
+	return tip.FindLossTime(f.database.position, f.database.GetHistory())
+}
+
 func TestOnlyARollbackOrAForkCountsAsALoss(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
@@ -96,11 +105,7 @@ func TestOnlyARollbackOrAForkCountsAsALoss(t *testing.T) {
 			if c.recordCount > 0 {
 				f.storeBundle(f.commitRecords(c.recordCount))
 			}
-			writer, err := f.series.OpenWriter(f.Context())
-			require.NoError(f, err)
-			tip, err := writer.FindTip(f.Context(), f.series.NewLogReader(), f.database.position, f.database.GetHistory())
-			require.NoError(f, err)
-			require.Equal(f, expected, max(tip.FindLossTime(f.database.position, f.database.GetHistory()).UnixMicro(), 0), "%+v", c)
+			require.Equal(f, expected, max(f.findLossTime().UnixMicro(), 0), "%+v", c)
 		})
 	}
 }
@@ -140,4 +145,21 @@ func TestRepeatedMarkerOfAPrunedSegmentIsNoDamage(t *testing.T) {
 			require.NotContains(f, f.listKeys(), markerKey)
 		})
 	}
+}
+
+// The disks are newer than the point, so the history shows only an election. No service has stored the commits that follow the loss.
+func TestLossIsFoundAfterTheDatabaseHasPassedItsLSN(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		survivor := f.database
+		f.storeBundle(f.commitRecords(1))
+		f.database = survivor
+		f.database.history = placement.History{Tick: 9, Timelines: []placement.Timeline{{ID: 5, FirstTick: 9}}}
+		f.commitRecords(2)
+		var violation error
+		if f.findLossTime().IsZero() {
+			violation = errors.New("the next point is not marked, so the lost commit expires with the retention")
+		}
+		knownbug.ExpectFailure(f, "the backup misses a loss that the database has overtaken", violation)
+	})
 }
