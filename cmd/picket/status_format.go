@@ -115,7 +115,7 @@ func formatSummary(cluster *status.Cluster) string {
 			addLine("Verifying", "%s has yet to read %s since its start", describeNode(node.ID), humanize.IBytes(node.UnverifiedSize))
 		}
 		if node.IsDiskFull {
-			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups", describeNode(node.ID))
+			addLine("Warning", "the disk of %s is nearly full, so it receives no further groups; enlarge it, or add nodes and lower its weight or drain it", describeNode(node.ID))
 		}
 	}
 	if cluster.DamagedDatabaseCount > 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // detector turns missing heartbeats into failures. It counts only the time
-// during which this monitor was listening and most nodes were alive, one of them in the silent node's zone.
+// during which this monitor was listening and most nodes were alive. For the lost timeout, one of them must be in the silent node's zone.
 type detector struct {
 	timeouts       Timeouts
 	heartbeatTimes map[placement.NodeID]time.Time
@@ -114,13 +114,10 @@ func (d *detector) detectFailures(m *placement.Map, now time.Time) failures {
 		row := node
 		row.IsUp = false
 		silence = min(silence, now.Sub(d.outageTime))
-		if node.State == placement.NodeActive {
-			silence = min(silence, now.Sub(d.zoneOutageTimes[node.Zone]))
-		}
 		if silence >= d.timeouts.Promote {
 			result.overdue[node.ID] = true
 		}
-		if silence >= d.timeouts.Lost && node.State == placement.NodeActive {
+		if min(silence, now.Sub(d.zoneOutageTimes[node.Zone])) >= d.timeouts.Lost && node.State == placement.NodeActive {
 			row.State = placement.NodeLost
 		}
 		if row != node {

@@ -30,8 +30,9 @@ type nodeHost struct {
 	cluster    *cluster
 	id         placement.NodeID
 	name, rack string
-	// hostLabel and zone may be set while the node is stopped.
+	// hostLabel, zone and weight may be set while the node is stopped.
 	hostLabel, zone string
+	weight          uint32
 
 	mutex  sync.Mutex
 	random generator
@@ -83,7 +84,7 @@ func (h *nodeHost) startProcess() {
 		return
 	}
 	options := node.Options{
-		ID: h.id, Address: h.name, Zone: h.zone, Rack: h.rack, HostLabel: h.hostLabel, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
+		ID: h.id, Address: h.name, Zone: h.zone, Weight: h.weight, Rack: h.rack, HostLabel: h.hostLabel, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
 		Seed: h.random.Uint64(), SegmentSize: h.cluster.SegmentSize, Logger: newLogger(h.name),
 		AntiEntropyInterval: h.cluster.AntiEntropyInterval, ErasureInterval: h.cluster.AntiEntropyInterval / 6,
 		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: 15 * time.Second},

@@ -68,7 +68,7 @@ type planner struct {
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
-	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby, p.distributeRebuild)
+	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby, p.replaceSuccessor, p.distributeRebuild)
 	p.applyFirstStep(p.evictMember, p.addMember)
 	p.applyFirstStep(p.separateDomains)
 	// The imbalance that a demotion causes ends with the return of its node.
@@ -179,13 +179,14 @@ func (p *planner) finishSteps(group Group) bool {
 
 // canReleaseLeaving reports whether the replicas no longer need group.Leaving. The successor and one more replica, a majority,
 // must have every shard. The third need not if it is draining: its disk may never complete a copy, and its own move follows this one.
+// Nor need any whose disk is full, for the same reason. The leaving node keeps its shards until three replicas have them.
 func (p *planner) canReleaseLeaving(group *Group) bool {
 	incompleteCount := 0
 	for index, replica := range group.Members[:ReplicaCount] {
 		if !p.isUp(replica) {
 			return false
 		}
-		if p.observer.GetProgress(group, replica).ShardGeneration >= group.Generation {
+		if p.observer.GetProgress(group, replica).ShardGeneration >= group.Generation || index != incomingReplicaIndex && p.isFull(replica) {
 			continue
 		}
 		if index == incomingReplicaIndex || p.base.GetNode(replica.Node).State != NodeDraining {
@@ -234,18 +235,24 @@ func (p *planner) separateDomains(group Group) bool {
 }
 
 // rebalanceGroup improves the failure domains or the load of a group whose replicas are complete.
+// A full replica stays incomplete until it has lost roles, so it is then the only one that moves.
 func (p *planner) rebalanceGroup(group Group) bool {
 	if group.ChangeGeneration != 0 || group.Leaving != 0 {
 		return false
 	}
-	for _, replica := range group.Members[:ReplicaCount] {
-		if progress := p.observer.GetProgress(&group, replica); !p.isUp(replica) || !progress.IsVoting || progress.StaleShardCount > 0 {
+	var staleIndexes []int
+	for index, replica := range group.Members[:ReplicaCount] {
+		progress := p.observer.GetProgress(&group, replica)
+		if !p.isUp(replica) || !progress.IsVoting || progress.StaleShardCount > 0 && !p.isFull(replica) {
 			return false
+		}
+		if progress.StaleShardCount > 0 {
+			staleIndexes = append(staleIndexes, index)
 		}
 	}
 	filter := moveFilter{standbys: p.listPromotable(&group), allowsSwap: p.countVoters(&group, -1) == len(group.Members)}
 	for _, improvement := range p.findImprovements(group.Members, filter) {
-		if !p.isPrematureRefill(&group, improvement) && p.tryMove(group, improvement) {
+		if (staleIndexes == nil || slices.Contains(staleIndexes, improvement.index)) && !p.isPrematureRefill(&group, improvement) && p.tryMove(group, improvement) {
 			return true
 		}
 	}

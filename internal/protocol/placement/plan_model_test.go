@@ -18,6 +18,8 @@ type model struct {
 	current *Map
 	// stalled holds the nodes that are up but make no progress.
 	stalled map[NodeID]bool
+	// full holds the nodes without free space. They vote, and complete no shard.
+	full map[NodeID]bool
 	// emptyReplicas has, for a group, the replica that has lost its shards.
 	emptyReplicas map[GroupIndex]NodeID
 	groupSize     uint64
@@ -57,19 +59,22 @@ func newModelWithNodes(t failer, nodes []Node, groupCount int) *model {
 		node.IsUp = true
 		editor.SetNode(node)
 	}
-	return &model{t: t, current: editor.GetMap(), stalled: map[NodeID]bool{}, groupSize: 260e9}
+	return &model{t: t, current: editor.GetMap(), stalled: map[NodeID]bool{}, full: map[NodeID]bool{}, groupSize: 260e9}
 }
 
 func (m *model) GetProgress(group *Group, member Member) Progress {
 	if !m.current.GetNode(member.Node).IsUp || m.stalled[member.Node] {
 		return Progress{IsVoting: member.Joined != group.ChangeGeneration, NeedsRebuild: m.emptyReplicas[group.Index] == member.Node}
 	}
+	if m.full[member.Node] {
+		return Progress{IsVoting: true, CatchUpGeneration: group.Generation, StaleShardCount: 1}
+	}
 	return Progress{IsVoting: true, CatchUpGeneration: group.Generation, ShardGeneration: group.Generation}
 }
 
 func (m *model) IsOverdue(node NodeID) bool { return !m.current.GetNode(node).IsUp }
 
-func (*model) HasFreeSpace(NodeID) bool { return true }
+func (m *model) HasFreeSpace(node NodeID) bool { return !m.full[node] }
 
 func (m *model) GetMeanGroupSize() uint64 { return m.groupSize }
 
@@ -143,9 +148,12 @@ func (m *model) findViolation(previous, next *Group) string {
 	}
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
 	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
-	// One draining replica may lack shards at the end of a move, unless it is the successor.
-	copying := slices.DeleteFunc(slices.Clone(previous.Members[:ReplicaCount]), func(member Member) bool { return !isCopying(member) })
-	isMoveComplete := len(copying) == 0 || len(copying) == 1 && copying[0] != previous.Members[incomingReplicaIndex] &&
+	// One draining replica and each full one may lack shards at the end of a move, unless it is the successor.
+	successor := previous.Members[incomingReplicaIndex]
+	copying := slices.DeleteFunc(slices.Clone(previous.Members[:ReplicaCount]), func(member Member) bool {
+		return !isCopying(member) || m.full[member.Node] && member != successor
+	})
+	isMoveComplete := len(copying) == 0 || len(copying) == 1 && copying[0] != successor &&
 		isUp(copying[0]) && m.current.GetNode(copying[0].Node).State == NodeDraining
 	kept := subtractMembers(previous.Members, removed)
 	// A reversal keeps all four shard holders, and the move continues.
@@ -176,7 +184,7 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "too few sources are up"
 	case len(added) == 1 && (!isUp(added[0]) || m.current.GetNode(added[0].Node).State != NodeActive && !isRestoration):
 		return "the new member is not in service"
-	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node:
+	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node && (previous.Leaving == 0 || demoted[0] != successor || !m.full[successor.Node]):
 		return "a replica that is up was dropped without a handover"
 	case len(demoted) == 1 && next.Leaving == 0:
 		return "a replica moved without tracking the copy"
