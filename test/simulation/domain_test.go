@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -214,27 +215,27 @@ func TestRuleBatchBesideTheFenceIsHarmless(t *testing.T) {
 			s.getNode(id).getProcess().clock.setSkew(0, 0)
 		}
 		s.blockNodes(isUnfenced, &wire.FenceShard{})
-		heldCount, appliedCount := 0, 0
+		var heldCount, appliedCount atomic.Int64
 		releaseBatch := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
 			if _, isBatch := message.Request.(*wire.WriteShard); isBatch && message.Client == earlier.client.name && message.Reply == nil {
-				heldCount++
+				heldCount.Add(1)
 				return simnet.Hold
 			}
 			return simnet.Deliver
 		})
 		earlier.requireCommit(1, "earlier owner")
-		s.requireSuccess("start the checkpoint", s.waitUntil(func() error { return checkEqual(heldCount > 0, true) }))
+		s.requireSuccess("start the checkpoint", s.waitUntil(func() error { return checkEqual(heldCount.Load() > 0, true) }))
 		s.blockMessages(selector{client: earlier.client.name, types: []wire.Message{&wire.Renew{}, &wire.Acquire{}}})
 		later := s.openOn(memberLetters)
 		later.requireCommit(1, "later owner")
 		s.observer.setSubscriber(func(message *simnet.Message) {
 			if _, isBatch := message.Request.(*wire.WriteShard); isBatch && message.Client == earlier.client.name {
-				appliedCount++
+				appliedCount.Add(1)
 			}
 		})
 		releaseBatch()
 		time.Sleep(100 * time.Millisecond)
-		s.requireEqual("two holders have applied the batch", appliedCount >= len(unfenced), true)
+		s.requireEqual("two holders have applied the batch", int(appliedCount.Load()) >= len(unfenced), true)
 		s.requireSuccess("read", later.verifyContent())
 		later.client.killProcess()
 		for _, id := range unfenced {
