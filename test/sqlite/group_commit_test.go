@@ -222,7 +222,7 @@ func (g *pendingGroups) startAttachedCommit() {
 	g.commits = []*runningCall{first.startCall("COMMIT")}
 	second.expectOutput(t, "1", "BEGIN IMMEDIATE", selectHot)
 	second.expectOutput(t, "", attachStatements...)
-	second.expectOutput(t, "", "DELETE FROM unchanged.copy WHERE 0", "INSERT INTO changed.copy SELECT value FROM hot")
+	second.expectOutput(t, "", "DELETE FROM unchanged.copy WHERE 0", "INSERT INTO changed.copy VALUES (1)") // A read of hot would wait.
 	g.commits = append(g.commits, second.startCall("COMMIT"))
 }
 

@@ -69,6 +69,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}
 	s := &server{Options: options, sessions: map[*session]bool{}, activityTime: time.Now()}
+	readLosses(options.Directory, true) // It deletes what ended agents and workers have left.
 	go s.acceptWorkers(listener)
 	// Without its lock file a second agent could start, which would compete with this one for the leases.
 	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && isAtPath(own.lock, filepath.Join(s.Directory, lockName)); {

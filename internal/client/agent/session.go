@@ -35,6 +35,7 @@ type session struct {
 	cancel    context.CancelCauseFunc
 	worker    *engine.Worker
 	cache     *blockcache.Cache
+	losses    *lossFile
 
 	region        sharedmemory.Region
 	memory        *engineabi.SessionMemory
@@ -67,7 +68,7 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 	s := &session{socket: socket, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive}
 	s.channels.Store(new([]*channel))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	if s.worker, err = engine.NewWorker(s.ctx, s.isEnding, settings, configPath, credentials); err != nil {
+	if s.worker, err = engine.NewWorker(s.ctx, s, settings, configPath, credentials); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -86,6 +87,9 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 	if s.region, err = sharedmemory.Create("picket-session", int(unsafe.Sizeof(*s.memory))); err != nil {
 		return nil, errors.Join(err, s.notifications.Close())
 	}
+	if s.losses, err = createLossFile(directory); err != nil {
+		return nil, errors.Join(err, s.notifications.Close(), s.region.Close())
+	}
 	s.memory = sharedmemory.GetValue[engineabi.SessionMemory](s.region, 0)
 	for operation := range engineabi.OperationCount {
 		s.memory.State.ErrorCodes[operation] = int32(engine.GetErrorCode(operation))
@@ -97,7 +101,7 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 func (s *session) freeResources() {
 	s.worker.Close()
 	s.lowerStatus(engineabi.SessionClosed)
-	if err := errors.Join(s.notifications.Close(), s.region.Close()); err != nil {
+	if err := errors.Join(s.notifications.Close(), s.region.Close(), s.losses.closeFile()); err != nil {
 		engine.GetLogger().Warn("cannot free a session", "error", err)
 	}
 }
@@ -115,8 +119,8 @@ func (s *session) lowerStatus(status uint32) {
 	}
 }
 
-// isEnding ends the session if the worker has changed its status or closed its socket.
-func (s *session) isEnding() bool {
+// IsEnding implements engine.WorkerPeer. It ends the session if the worker has changed its status or closed its socket.
+func (s *session) IsEnding() bool {
 	s.statusMutex.Lock()
 	defer s.statusMutex.Unlock()
 	if s.status != engineabi.SessionClosed && (s.memory.State.Status.Load() != s.status || isDisconnected(s.socket)) {
@@ -136,7 +140,7 @@ func (s *session) serveRequests() {
 	cacheFile, indexOffset := s.cache.GetFile()
 	info, err := cacheFile.Stat()
 	if err == nil {
-		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.region.File, s.notifications, cacheFile)
+		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.region.File, s.notifications, cacheFile, s.losses.File)
 	}
 	if err != nil {
 		s.cancel(err)
@@ -157,6 +161,7 @@ func (s *session) serveRequests() {
 		c.stopServers()
 	}
 	s.servers.Wait()
+	s.losses.addLosses(s.worker.ListLosses()) // The worker looks at that file once the session is closed.
 	s.lowerStatus(engineabi.SessionClosed)
 	s.worker.ReleaseDatabases()
 	_ = s.socket.CloseWrite() // A worker's exit waits for this, unless the worker has ended.
@@ -178,7 +183,7 @@ func (s *session) watchWorker() error {
 	state, ticks := &s.memory.State, time.Tick(heartbeatInterval)
 	var heartbeatCount uint32
 	var silence time.Duration
-	for !s.isEnding() {
+	for !s.IsEnding() {
 		select {
 		case <-s.ctx.Done():
 			return nil
@@ -189,6 +194,7 @@ func (s *session) watchWorker() error {
 			_, _ = s.notifications.Write(binary.NativeEndian.AppendUint64(nil, 1))
 		}
 		s.worker.ReleaseIdleDatabases()
+		s.losses.addLosses(s.worker.ListLosses())
 		hasFiles, err := s.worker.CheckFiles()
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"io"
 	"slices"
 )
 
@@ -19,6 +20,7 @@ const (
 	minUsableSize      = 480
 	typeColumnIndex    = 0
 	nameColumnIndex    = 1
+	schemaColumnCount  = 5
 
 	utf16LittleEndian = 2
 	utf16BigEndian    = 3
@@ -31,6 +33,8 @@ type Schema struct {
 	Encoding uint32
 	// Hash covers the pages of sqlite_schema and the options of virtual tables, and so can differ for equal rows.
 	Hash uint64
+	// RowHash covers what no commit changes without the cookie: the rows of sqlite_schema, and the node sizes of R*Trees.
+	RowHash uint64
 	// HasUnknownOptions means that sqlite_schema was readable, but not the options of a virtual table.
 	HasUnknownOptions bool
 }
@@ -43,7 +47,7 @@ func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
 	}
 	schema := Schema{Cookie: binary.BigEndian.Uint32(header[SchemaCookieOffset:]), Encoding: binary.BigEndian.Uint32(header[encodingOffset:])}
 	pageSize := int(header[pageSizeOffset])<<8 | int(header[pageSizeOffset+1]&1)<<16 // The value 1 means 65,536.
-	hasher := treeHasher{Hash: sha256.New(), usableSize: pageSize - int(header[reservedSizeOffset]), isVisited: map[uint32]bool{}}
+	hasher := treeHasher{Hash: sha256.New(), rows: sha256.New(), usableSize: pageSize - int(header[reservedSizeOffset]), isVisited: map[uint32]bool{}}
 	hasher.isReadable = hasher.usableSize >= minUsableSize
 	hasher.reader = treeReader{pageSize: pageSize, readAt: func(p []byte, offset int64) bool {
 		hasher.isReadable = hasher.isReadable && readAt(p, offset)
@@ -52,6 +56,10 @@ func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
 	var virtualTables []string
 	rootIndexes := map[string]uint32{}
 	hasher.addTree(0, func(record []byte) {
+		for columnIndex := range schemaColumnCount {
+			_, value := parseColumn(record, columnIndex)
+			_, _ = hasher.rows.Write(binary.BigEndian.AppendUint64(slices.Clip(value), uint64(len(value))))
+		}
 		_, name := parseColumn(record, nameColumnIndex)
 		if pageNumber := parseIntegerColumn(record, rootPageColumnIndex); pageNumber > 0 {
 			rootIndexes[string(name)] = uint32(pageNumber - 1)
@@ -71,7 +79,7 @@ func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
 		}
 		schema.HasUnknownOptions = !hasher.isReadable
 	}
-	schema.Hash = binary.LittleEndian.Uint64(hasher.Sum(nil))
+	schema.Hash, schema.RowHash = binary.LittleEndian.Uint64(hasher.Sum(nil)), binary.LittleEndian.Uint64(hasher.rows.Sum(nil))
 	return schema
 }
 
@@ -93,6 +101,7 @@ func encodeASCII(text string, encoding uint32) string {
 // treeHasher hashes each page at most once, so that it ends on any content. Its Write never fails.
 type treeHasher struct {
 	hash.Hash
+	rows       hash.Hash // For Schema.RowHash.
 	reader     treeReader
 	usableSize int
 	isVisited  map[uint32]bool
@@ -150,7 +159,7 @@ func (h *treeHasher) addFirstRowSize(rootIndex uint32) {
 	h.reader.visitPage(h.reader.findLeaf(rootIndex, 1), func(leaf page) {
 		if leaf.getType() == leafTableType && leaf.countCells() > 0 {
 			_, payloadSize, _ := leaf.parseRow(0)
-			_, _ = h.Write(binary.BigEndian.AppendUint64(nil, payloadSize))
+			_, _ = io.MultiWriter(h, h.rows).Write(binary.BigEndian.AppendUint64(nil, payloadSize))
 		}
 	})
 }

@@ -184,6 +184,21 @@ func (d *Database) setFailure(err error) {
 	d.state.Status.Or(engineabi.StatusFailed)
 }
 
+// notifyLeaseFailure makes idle connections learn of a takeover. The lease may be that of a failed attempt to open d.
+func (d *Database) notifyLeaseFailure(cause error) {
+	if !errors.Is(cause, quorum.ErrTakenOver) {
+		return
+	}
+	go func() {
+		defer panics.Recover(d.failAfterPanic)
+		if <-d.opened; d.openError == nil && d.checkHandover() == nil {
+			if err := d.volume.CheckLease(); errors.Is(err, quorum.ErrFailed) {
+				d.setFailure(err)
+			}
+		}
+	}()
+}
+
 // recordError makes d fail if err is permanent, and returns err with the database's name.
 func (d *Database) recordError(err error) error {
 	if errors.Is(err, quorum.ErrFailed) {

@@ -83,6 +83,12 @@ var handlers = [engineabi.OperationCount]handler{
 		return nil
 	}),
 	engineabi.OpCheckFailure: handleFile(engineabi.SQLiteIOErr, func(f *file, _ Call) error { return f.getFailure() }),
+	engineabi.OpCheckLease: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error {
+		if err := f.continueTransaction(); err != nil {
+			return err
+		}
+		return f.database.CheckLease()
+	}),
 	engineabi.OpStartTransaction: handleFile(engineabi.SQLiteIOErrLock, func(f *file, c Call) error {
 		f.hasLocked = true
 		if err := f.awaitEarlierCommits(c.Argument&engineabi.StartAfterFailedCommit != 0); err != nil {

@@ -127,7 +127,8 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 			database.handover.usesTakeover.Store(true)
 		}
 		if isNew {
-			options.NotifyHandoverRequest = database.notifyHandoverRequest
+			options.NotifyHandoverRequest, options.NotifyFailure = database.notifyHandoverRequest, database.notifyLeaseFailure
+			options.FinishesRecovery = host.IsAgent // A barrier outside the lineage would count as another server's.
 			database.openVolume(ctx, func() (*volume.Volume, error) {
 				if r.isExiting.Load() && !request.isInDestructor { // Otherwise closeDatabases finds database.
 					return nil, errExiting

@@ -103,7 +103,7 @@ func (d *Database) publishCommitLocked() {
 	if isRead && binary.BigEndian.Uint32(cookie[:]) != shared.SchemaCookie {
 		// After a failed read the hash matches no schema, so a reopen needs a higher cookie.
 		schema, _ := d.readSchema()
-		shared.SchemaCookie, shared.SchemaHash, shared.Encoding = binary.BigEndian.Uint32(cookie[:]), schema.Hash, max(schema.Encoding, shared.Encoding)
+		shared.SchemaCookie, shared.SchemaHash, shared.Encoding = binary.BigEndian.Uint32(cookie[:]), schema.RowHash, max(schema.Encoding, shared.Encoding)
 	}
 }
 
@@ -117,7 +117,7 @@ func (d *Database) trackSchema() error {
 	schema, err := d.readSchema()
 	if err == nil {
 		shared := &d.state.Ownership
-		shared.SchemaCookie, shared.SchemaHash, shared.Encoding, shared.OriginHash = schema.Cookie, schema.Hash, schema.Encoding, d.volume.ComputeOriginHash()
+		shared.SchemaCookie, shared.SchemaHash, shared.Encoding, shared.OriginHash = schema.Cookie, schema.RowHash, schema.Encoding, d.volume.ComputeOriginHash()
 		d.tracksSchema.Store(true)
 		d.publishOwnershipLocked()
 	}
@@ -145,16 +145,27 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 	if s.worker == nil {
 		request.manager = s.files.getValue(c.Handle).database.key.manager
 	}
+	usesTakeover := request.Parameters.Get(takeoverParameter) == "1"
 	request.Parameters.Del(takeoverParameter)
 	request.Parameters.Del(lockTimeoutParameter) // The default waits for the lease of an agent that has crashed.
 	if c.Argument&engineabi.OpenAfterFailure != 0 {
 		request.Parameters.Set(lockTimeoutParameter, "0")
 	}
 	database, err := processRegistry.acquireDatabase(s.getContext(), request)
+	if isLockedBy(err, previous) { // The previous agent is still draining.
+		request.Parameters.Set(lockTimeoutParameter, request.manager.GetDefaultLockTimeout().String())
+		database, err = processRegistry.acquireDatabase(s.getContext(), request)
+	}
+	hasOtherOwner := errors.Is(err, quorum.ErrLocked) && !isLockedBy(err, previous)
+	if usesTakeover && hasOtherOwner { // An agent that has crashed could not record that.
+		processRegistry.lostDatabases.Store(databaseKey{request.manager, request.Name}, nil)
+	} else if usesTakeover && err == nil {
+		database.handover.usesTakeover.Store(true)
+	}
 	switch {
 	case errors.Is(err, quorum.ErrNotFound):
 		return nil, request.recordError(errReplaced)
-	case errors.Is(err, quorum.ErrLocked) && !request.allowsReacquisition():
+	case hasOtherOwner && !request.allowsReacquisition():
 		return nil, request.recordError(fmt.Errorf("%w: %w", errReopenRefused, err))
 	case err != nil:
 		return nil, request.recordError(err)
@@ -183,6 +194,12 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 	return f, nil
 }
 
+// isLockedBy reports whether err names the lease of an agent's ownership.
+func isLockedBy(err error, ownership engineabi.Ownership) bool {
+	locked, isLocked := errors.AsType[*quorum.LockedError](err)
+	return isLocked && ownership.LineageID != 0 && locked.Epoch == ownership.Epoch
+}
+
 func (f *file) resumeReader(previous engineabi.Ownership) error {
 	if err := f.advanceVolume(); err != nil {
 		return err
@@ -197,17 +214,25 @@ func (f *file) resumeReader(previous engineabi.Ownership) error {
 
 // resumeWAL takes the shared lock that a connection keeps in WAL mode, and opens the WAL.
 func (f *file) resumeWAL(pageSize int64) error {
-	const pageSizeOffset, writeVersionOffset, walVersion = 16, 18, 2
+	if err := f.database.checkWALMode(pageSize); err != nil { // An open WAL would disturb the connections of a rollback mode.
+		return err
+	}
 	f.claims.HeldLevel.Store(engineabi.SQLiteLockShared)
 	f.database.locks.Readers.AddHolder(f.state.Holder)
 	if err := f.openWAL(); err != nil {
 		return err
 	}
-	if f.claims.Level.Store(engineabi.SQLiteLockShared); f.database.isReader {
+	f.claims.Level.Store(engineabi.SQLiteLockShared)
+	return f.database.checkWALMode(pageSize) // Only now can the mode no longer change.
+}
+
+func (d *Database) checkWALMode(pageSize int64) error {
+	const pageSizeOffset, writeVersionOffset, walVersion = 16, 18, 2
+	if d.isReader {
 		return nil
 	}
 	header := make([]byte, openHeaderSize)
-	if err := readPadded(f.database.volume, header, 0); err != nil && !isShortRead(err) {
+	if err := readPadded(d.volume, header, 0); err != nil && !isShortRead(err) {
 		return err
 	}
 	if header[writeVersionOffset] != walVersion || binary.BigEndian.Uint16(header[pageSizeOffset:]) != uint16(pageSize|pageSize>>16) {

@@ -49,7 +49,7 @@ func (f *file) admitWriter() error {
 		case other == nil:
 		case other == f:
 			return nil
-		case !other.worker.isEnding():
+		case !other.worker.peer.IsEnding():
 			return errSecondWriter
 		case waitForClose(f.worker.ctx, other.closed) != nil: // A worker releases its own locks when it finds its session revoked.
 			return errSessionEnded
@@ -69,7 +69,7 @@ func (f *file) announceCommit() error {
 	d.remoteCommits[f.commitEnded] = f.worker
 	d.state.RemoteCommitCount.Add(1)
 	d.connections.mutex.Unlock()
-	if f.worker.isEnding() {
+	if f.worker.peer.IsEnding() {
 		return errSessionEnded
 	}
 	return nil
@@ -98,7 +98,7 @@ func (d *Database) awaitAbandonedCommits(ctx context.Context) error {
 	commits := maps.Clone(d.remoteCommits)
 	d.connections.mutex.Unlock()
 	for ended, worker := range commits {
-		if worker.isEnding() {
+		if worker.peer.IsEnding() {
 			if err := waitForClose(ctx, ended); err != nil {
 				return err
 			}

@@ -51,11 +51,12 @@ func (f *file) openWAL() error {
 	// To leave WAL mode, SQLite changes page 1 in a rollback mode, under a lock that does not exclude commits in WAL mode. So a WAL is not opened
 	// beside a reserved lock, and the glue refuses that lock if a WAL has been open since the shared lock. Each side announces itself before it checks.
 	d.state.WALOpenCount.Add(1)
-	if writer := d.locks.Writer.Load(); writer != 0 && writer/engineabi.HolderUnit != f.state.Holder {
+	isFirst := d.countWALConnections() == 1 // Its head would replace that of the pending commits of a rollback mode.
+	if writer := d.locks.Writer.Load(); writer != 0 && writer/engineabi.HolderUnit != f.state.Holder || isFirst && len(d.groups) > 0 {
 		d.state.WALCloseCount.Add(1)
 		return errBusy
 	}
-	if d.countWALConnections() == 1 {
+	if isFirst {
 		d.publishEmptyWALLocked()
 	}
 	f.state.Snapshot = engineabi.Snapshot{}

@@ -15,19 +15,26 @@ import (
 // retentionPeriod is how long a running worker keeps a database after a close, so that a connection for each request needs no new lease.
 const retentionPeriod = time.Second
 
+// WorkerPeer is what the transport knows of a worker's process.
+type WorkerPeer interface {
+	// IsEnding reports whether the worker's context has ended, or is about to because the process has ended or has left the session.
+	IsEnding() bool
+	// HasEarlierLoss reports whether ListLosses has returned id, in any agent, for a process that still runs.
+	HasEarlierLoss(id string) bool
+}
+
 // Worker is the Session of another process. It trusts nothing that this process can write; see validation.go.
 type Worker struct {
 	*keyHolder
 	session Session
 	ctx     context.Context
-	// isEnding reports whether ctx has ended, or is about to because the process has ended or has left the session.
-	isEnding func() bool
-	manager  *volume.Manager
+	peer    WorkerPeer
+	manager *volume.Manager
 
 	mutex sync.Mutex
 	// closeTimes has a reference to each of its keys.
 	closeTimes map[*Database]time.Time
-	// takeoverKeys has the databases that the worker has opened with takeover=1.
+	// takeoverKeys has the databases that the worker has opened with takeover=1. The registry's mutex guards it.
 	takeoverKeys map[databaseKey]bool
 	// placeholders reserve the holders of aborted files, which the worker may still use for one lock operation.
 	placeholders []*file
@@ -35,12 +42,12 @@ type Worker struct {
 }
 
 // NewWorker returns a worker with settings, the content of configPath. The end of ctx cancels its opens and its waits. The caller calls Close.
-func NewWorker(ctx context.Context, isEnding func() bool, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
+func NewWorker(ctx context.Context, peer WorkerPeer, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
 	holder, err := joinKeyring(settings, configPath, credentials)
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{keyHolder: holder, ctx: ctx, isEnding: isEnding, manager: holder.keyring.manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
+	w := &Worker{keyHolder: holder, ctx: ctx, peer: peer, manager: holder.keyring.manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
 	w.session.worker = w
 	return w, nil
 }
@@ -131,25 +138,7 @@ func (w *Worker) Close() {
 		f.abortTransaction()
 		f.database.removeConnection(f)
 	}
-	r := &processRegistry
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for key := range w.takeoverKeys {
-		if r.takeoverCounts[key]--; r.takeoverCounts[key] == 0 {
-			delete(r.takeoverCounts, key)
-			r.lostDatabases.Delete(key)
-		}
-	}
-}
-
-// recordTakeover makes the agent remember a loss of the database for as long as any worker runs that has asked for it.
-func (w *Worker) recordTakeover(name string) {
-	processRegistry.mutex.Lock()
-	defer processRegistry.mutex.Unlock()
-	if key := (databaseKey{w.manager, name}); !w.takeoverKeys[key] {
-		w.takeoverKeys[key] = true
-		processRegistry.takeoverCounts[key]++
-	}
+	w.forgetTakeovers()
 }
 
 // HasRunningTransaction reports whether any connection of the worker is inside a transaction.

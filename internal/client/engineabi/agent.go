@@ -15,6 +15,8 @@ const (
 	DatabaseMemorySize = 2 * LockTableOffset
 	// HeartbeatMilliseconds is the interval of both sides' heartbeats.
 	HeartbeatMilliseconds = 200
+	// SessionDescriptorCount is the number of descriptors of a SessionReply.
+	SessionDescriptorCount = 4
 	// AgentTimeoutSeconds is how long a worker waits for an agent that is stopped, starting or exiting.
 	AgentTimeoutSeconds = 30
 )
@@ -29,7 +31,7 @@ type SessionRequest struct {
 	ConfigDevice, ConfigInode uint64
 }
 
-// SessionReply has three descriptors: the SessionMemory, an eventfd for notifications, and the block cache.
+// SessionReply has four descriptors: the SessionMemory, an eventfd for notifications, the block cache, and the file of lost takeovers.
 // Each later packet precedes the completion of an OpOpen, and has a channel's index and the database's memory file.
 type SessionReply struct {
 	CacheSize, CacheIndexOffset int64

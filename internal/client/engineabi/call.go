@@ -86,6 +86,8 @@ const (
 	OpDiscardWrites
 	OpFailConnection
 	OpCheckFailure
+	// OpCheckLease precedes a write lock, and the success of a commit without changes.
+	OpCheckLease
 	// OpStartTransaction precedes the first lock, and OpCheckHandover follows it.
 	// Argument has the Start flags.
 	OpStartTransaction

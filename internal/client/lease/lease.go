@@ -65,6 +65,8 @@ type Lease struct {
 	HomeGroup placement.GroupIndex
 	// NotifyHandoverRequest is called for each reply that reports a request for a handover. It must not block.
 	NotifyHandoverRequest func()
+	// NotifyFailure, unless it is nil, is called with the error that ends the lease. It must not block.
+	NotifyFailure func(error)
 
 	manager *Manager
 	log     Log

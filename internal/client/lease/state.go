@@ -138,7 +138,9 @@ func (l *Lease) RecordFailure(cause error) error {
 	if previous := l.updateState(func(s *state) { s.failure = cmp.Or(s.failure, err) }); previous.failure != nil {
 		return previous.failure
 	}
-	l.manager.removeLease(l)
+	if l.manager.removeLease(l); l.NotifyFailure != nil {
+		l.NotifyFailure(err)
+	}
 	return err
 }
 

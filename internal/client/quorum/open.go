@@ -34,6 +34,10 @@ type OpenOptions struct {
 	// NotifyHandoverRequest, unless it is nil, is called repeatedly while another open requests a handover of this one's lease.
 	// It must not block. The owner may then call Session.AcceptHandover.
 	NotifyHandoverRequest func()
+	// NotifyFailure is lease.Lease.NotifyFailure, also for the leases of failed attempts.
+	NotifyFailure func(error)
+	// FinishesRecovery makes an open that has the lease outlast its context, so that the caller learns of each barrier that it stores.
+	FinishesRecovery bool
 	// OwnerAddress becomes wire.Owner.Address.
 	OwnerAddress string
 }
@@ -93,6 +97,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		if session.lease.Owner.Address = options.OwnerAddress; options.NotifyHandoverRequest != nil {
 			session.lease.NotifyHandoverRequest = options.NotifyHandoverRequest
 		}
+		session.lease.NotifyFailure = options.NotifyFailure
 		if options.AnnouncesDeletion {
 			session.lease.Owner.Host += deleterHostSuffix
 		}
@@ -102,7 +107,11 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			if recoveryDeadline.IsZero() {
 				recoveryDeadline = time.Now().Add(timing.OperationTimeout)
 			}
-			recovery, err := session.recoverDatabase(ctx, grant, progress, options)
+			recoveryContext := ctx
+			if options.FinishesRecovery {
+				recoveryContext = context.WithoutCancel(ctx)
+			}
+			recovery, err := session.recoverDatabase(recoveryContext, grant, progress, options)
 			if err == nil {
 				return session, recovery, nil
 			}

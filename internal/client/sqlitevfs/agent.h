@@ -13,6 +13,8 @@ struct picket_channel {
     picket_channel_memory *memory;
     char *database_memory; // NULL before the open, and MAP_FAILED after a failure.
     bool is_used, is_waiting;
+    uintptr_t thread; // That of the last start of a transaction. See picket_mark_transaction.
+    bool has_wal;
     bool has_reported_end; // Of the session. A rollback must not replace that cause.
 };
 
@@ -20,6 +22,7 @@ typedef struct picket_session {
     struct picket_session *next;
     const char *config_path;
     int socket, notifier;
+    int loss_file; // See agent/loss_file.go.
     picket_session_memory *memory;
     char *cache_memory;
     picket_session_reply reply;
@@ -36,6 +39,8 @@ bool picket_connect_agent(picket_session *session, int64_t deadline, char *error
 
 // agent_session.c
 picket_channel *picket_open_channel(const char *config_path, char *error);
+void picket_mark_transaction(picket_channel *channel, bool has_wal);
+bool picket_may_use_session(picket_session *session);
 bool picket_map_database(picket_channel *channel, picket_shared_memory *memory);
 void picket_close_channel(picket_channel *channel);
 bool picket_set_waiting(picket_channel *channel, bool is_waiting);

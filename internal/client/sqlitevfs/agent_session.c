@@ -47,6 +47,9 @@ static void disconnect_session(picket_session *session) {
     }
     close(socket);
     close(session->notifier);
+    if (lseek(session->loss_file, 0, SEEK_CUR) <= 0) { // The agent has written no line.
+        close(__atomic_exchange_n(&session->loss_file, -1, __ATOMIC_SEQ_CST));
+    }
 }
 
 // A child must not write to its parent's memory, nor hide the parent's end by keeping the socket.
@@ -55,6 +58,7 @@ static void disconnect_child(void) {
     picket_heartbeat_thread_count = 0;
     for (; sessions != NULL; sessions = sessions->next) {
         disconnect_session(sessions);
+        close(sessions->loss_file);
     }
 }
 
@@ -165,6 +169,35 @@ static picket_channel *allocate_channel_locked(picket_session *session, char *er
     return &session->channels[index];
 }
 
+// Precedes each transaction.
+void picket_mark_transaction(picket_channel *channel, bool has_wal) {
+    __atomic_store_n(&channel->thread, (uintptr_t)pthread_self(), __ATOMIC_RELAXED);
+    __atomic_store_n(&channel->has_wal, has_wal, __ATOMIC_RELAXED);
+}
+
+// A draining agent waits for this thread's transactions, so the thread must not wait for the next
+// agent while it has one.
+static bool may_use_session_locked(picket_session *session) {
+    uint32_t status = LOAD(session->memory->state.status);
+    for (int index = 0; status == SESSION_DRAINING && index < session->channel_count; index++) {
+        picket_channel *channel = &session->channels[index];
+        picket_claims *claims = &channel->memory->file.claims;
+        if (channel->is_used && LOAD(channel->thread) == (uintptr_t)pthread_self() &&
+            (LOAD(channel->has_wal) ? LOAD(claims->commit_number) != 0
+                                    : LOAD(claims->level) != ABI_LOCK_NONE)) {
+            return true;
+        }
+    }
+    return status == SESSION_ACTIVE;
+}
+
+bool picket_may_use_session(picket_session *session) {
+    pthread_mutex_lock(&mutex);
+    bool may_use = may_use_session_locked(session);
+    pthread_mutex_unlock(&mutex);
+    return may_use;
+}
+
 // Releases the mutex meanwhile. The session joins the list first, for disconnect_child.
 static picket_session *connect_session_locked(const char *config_path, int64_t deadline,
                                               char *error) {
@@ -177,7 +210,7 @@ static picket_session *connect_session_locked(const char *config_path, int64_t d
         session->next = sessions;
     }
     session->config_path = config_path;
-    session->socket = session->notifier = -1;
+    session->socket = session->notifier = session->loss_file = -1;
     session->memory = NULL;
     STORE(sessions, session);
     pthread_mutex_unlock(&mutex);
@@ -205,7 +238,7 @@ picket_channel *picket_open_channel(const char *config_path, char *error) {
     for (; session != NULL; session = session->next) {
         collect_session_locked(session);
         if (session->is_connected && session->config_path == config_path &&
-            LOAD(session->memory->state.status) == SESSION_ACTIVE) {
+            may_use_session_locked(session)) {
             break;
         }
     }

@@ -19,7 +19,7 @@
 #include "agent.h"
 #include "register.h"
 
-enum { MAX_ATTEMPT_COUNT = 5, MAX_DESCRIPTOR_COUNT = 3, CREDENTIAL_COUNT = 3 };
+enum { MAX_ATTEMPT_COUNT = 5, CREDENTIAL_COUNT = 3 };
 enum { MIN_ANSWER_MILLISECONDS = 5000 };
 typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
 
@@ -29,7 +29,7 @@ const char *picket_library_path;
 
 // Returns the size of the packet, or -1. It stores the descriptors only if there are count of them.
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count) {
-    _Alignas(struct cmsghdr) char control[CMSG_SPACE(MAX_DESCRIPTOR_COUNT * sizeof(int))];
+    _Alignas(struct cmsghdr) char control[CMSG_SPACE(SESSION_DESCRIPTOR_COUNT * sizeof(int))];
     struct msghdr message = {.msg_iov = &(struct iovec){data, capacity},
                              .msg_iovlen = 1,
                              .msg_control = control,
@@ -78,34 +78,45 @@ static int spawn_program(pid_t *process_id, int output) {
     return code;
 }
 
-// The host may take the exit status, so only the program's output shows a failure.
+// Reports whether the output in error has the program's error, and then leaves only that. The
+// dynamic loader and the runtime can print warnings too.
+static bool extract_failure(char *error) {
+    static const char prefix[] = "picket: "; // The caller adds its own.
+    char *line = strstr(error, prefix);
+    while (line != NULL && line != error && line[-1] != '\n') {
+        line = strstr(line + 1, prefix);
+    }
+    if (line != NULL) {
+        memmove(error, line + strlen(prefix), strlen(line) - strlen(prefix) + 1);
+    }
+    return line != NULL;
+}
+
 static bool start_agent(char *error) {
     int output[2];
     if (pipe2(output, O_CLOEXEC | O_NONBLOCK) != 0) {
         return FAIL("start the agent: %m");
     }
     pid_t process_id;
-    int size, code = spawn_program(&process_id, output[1]);
-    if ((errno = code) != 0) {
-        size = snprintf(error, TEXT_CAPACITY,
-                        "share=host needs the program picket beside the extension or in PATH: %m");
+    bool has_failed = (errno = spawn_program(&process_id, output[1])) != 0;
+    if (has_failed) {
+        (void)FAIL("share=host needs the program picket beside the extension or in PATH: %m");
     } else {
-        TEMP_FAILURE_RETRY(waitpid(process_id, NULL, 0));
-        size = read(output[0], error, TEXT_CAPACITY);
+        int status = 0; // The host may take it.
+        TEMP_FAILURE_RETRY(waitpid(process_id, &status, 0));
+        int size = read(output[0], error, TEXT_CAPACITY);
         error[size > 0 ? size - 1 : 0] = '\0';
-        static const char prefix[] = "picket: "; // The caller adds its own.
-        if (size > 0 && strncmp(error, prefix, strlen(prefix)) == 0) {
-            memmove(error, error + strlen(prefix), size - strlen(prefix));
-        }
+        has_failed = extract_failure(error) || (status != 0 && size > 0);
     }
     close(output[0]);
     close(output[1]);
-    return size <= 0;
+    return !has_failed;
 }
 
 static attempt_result map_session(picket_session *session, const int *descriptors, char *error) {
     size_t cache_size = session->reply.cache_size;
     session->notifier = descriptors[1];
+    session->loss_file = descriptors[3];
     char *cache = mmap(NULL, cache_size, PROT_READ, MAP_SHARED, descriptors[2], 0);
     void *memory =
         mmap(NULL, sizeof *session->memory, PROT_READ | PROT_WRITE, MAP_SHARED, descriptors[0], 0);
@@ -135,7 +146,7 @@ static int exchange_packets(int socket, const struct msghdr *message, int64_t de
         int64_t remaining_milliseconds = (deadline - picket_read_boot_time()) / 1000000;
         poll(&(struct pollfd){socket, .events = POLLIN}, 1, MAX(remaining_milliseconds, 0));
         size = picket_receive_packet(socket, error, TEXT_CAPACITY - 1, descriptors,
-                                     MAX_DESCRIPTOR_COUNT);
+                                     SESSION_DESCRIPTOR_COUNT);
         is_waiting = size < 0 && errno == EAGAIN && remaining_milliseconds > 0;
     }
     error[MAX(size, 0)] = '\0';
@@ -198,7 +209,7 @@ static attempt_result request_session(picket_session *session, const struct sock
     picket_session_request request = {AGENT_VERSION, config.st_dev, config.st_ino};
     struct iovec parts[] = {{&request, sizeof request},
                             {(char *)session->config_path, strlen(session->config_path)}};
-    int descriptors[MAX_DESCRIPTOR_COUNT] = {-1};
+    int descriptors[SESSION_DESCRIPTOR_COUNT] = {-1};
     int size = exchange_packets(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2},
                                 deadline, descriptors, error);
     int64_t send_time = picket_read_boot_time();

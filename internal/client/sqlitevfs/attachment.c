@@ -62,7 +62,7 @@ static int call_open(const picket_open_request *request, picket_attachment *resu
     int code = CALL_ENGINE(request->vfs, OP_OPEN, .argument = flags, .handle = handle,
                            .offset = request->page_size, .payload = payload, .size = size,
                            .channel = result->channel, .result = &result->handle,
-                           .memory = &result->memory);
+                           .memory = &result->memory, .cause = request->cause);
     free(payload);
     if (code == ABI_OK && result->channel != NULL &&
         !picket_map_database(result->channel, &result->memory)) {
@@ -133,10 +133,13 @@ static int replace_attachment(picket_file *file, sqlite_pager *pager) {
         .shared_config_path = file->channel != NULL ? file->channel->session->config_path : NULL,
         .flags = OPEN_AGAIN | (file->is_reader ? OPEN_READ_ONLY : 0) |
                  (file->wal != NULL ? OPEN_WITH_WAL : 0) |
-                 (LOAD(*file->session_status) == SESSION_ACTIVE ? OPEN_AFTER_FAILURE : 0),
+                 (LOAD(*file->session_status) == SESSION_ACTIVE || file->has_other_owner
+                      ? OPEN_AFTER_FAILURE
+                      : 0),
         .handle = file->handle,
         .page_size = pager->pageSize,
-        .previous = &file->shared->ownership};
+        .previous = &file->shared->ownership,
+        .cause = file->channel != NULL ? &file->last_cause : NULL};
     picket_attachment attachment;
     int code = picket_create_attachment(&request, &attachment);
     if (code != ABI_OK) {
@@ -173,6 +176,7 @@ int picket_reopen_file(picket_file *file) {
         file->channel->has_reported_end = LOAD(*file->session_status) != SESSION_ACTIVE;
     }
     file->is_lost = code == ABI_ERROR;
+    file->has_other_owner = code == ABI_BUSY;
     if (code == ABI_OK || code == ABI_BUSY) {
         // After a plain SQLITE_BUSY of a read lock in WAL mode, SQLite would ignore busy_timeout.
         return code == ABI_BUSY && file->wal != NULL ? ABI_BUSY_RECOVERY : code;
@@ -183,7 +187,13 @@ int picket_reopen_file(picket_file *file) {
 
 // Precedes each call that can start a transaction.
 int picket_restore_session(picket_file *file) {
-    return LOAD(*file->session_status) != SESSION_ACTIVE && picket_can_reopen(file)
-               ? picket_reopen_file(file)
-               : ABI_OK;
+    uint32_t status = LOAD(*file->session_status);
+    if (status == SESSION_ACTIVE || !picket_can_reopen(file)) {
+        return ABI_OK;
+    }
+    // A goroutine can change its thread during a transaction.
+    bool is_awaited = status == SESSION_DRAINING &&
+                      (file->vfs->sqlite.txn_state(*file->connection, NULL) != ABI_TXN_NONE ||
+                       picket_may_use_session(file->channel->session));
+    return is_awaited ? ABI_OK : picket_reopen_file(file);
 }

@@ -82,6 +82,10 @@ int picket_call_engine(picket_vfs *vfs, const picket_call *call) {
     if (vfs != NULL && request.log_size > 0) {
         (call->channel != NULL ? picket_report_agent_error
                                : report_error)(vfs, request.code, request.log, request.log_size);
+        if (call->cause != NULL && picket_get_thread_error() != NULL) {
+            free(*call->cause);
+            *call->cause = strdup(picket_get_thread_error());
+        }
     }
     if ((request.code & 0xff) == ABI_IOERR && request.code != ABI_IOERR_SHORT_READ &&
         is_needed_for_read(call)) {

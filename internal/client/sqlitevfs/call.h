@@ -28,6 +28,7 @@ typedef struct {
     int queue_capacity;
     abi_int64 *result;            // Unless it is NULL, it is set after a success.
     picket_shared_memory *memory; // Likewise, for OP_OPEN.
+    char **cause;                 // Unless it is NULL, a copy of the logged error replaces it.
     bool has_successor;           // Another call is about to follow.
     bool passes_lock;             // Another connection continues in place of this thread.
     picket_channel *channel;      // NULL for the engine in this process.

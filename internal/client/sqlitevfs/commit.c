@@ -92,6 +92,12 @@ int picket_await_pending_commits(picket_file *file, bool releases_lock) {
                : ABI_OK;
 }
 
+// SQLite can serve a write transaction from its page cache, and writes no page that it leaves
+// unchanged. Beside an open cursor, that transaction does not start with a read lock either.
+int picket_check_lease(picket_file *file) {
+    return picket_has_lease(file) ? ABI_OK : CALL_FILE(file, OP_CHECK_LEASE);
+}
+
 void picket_defer_commit(picket_file *file) {
     file->is_deferred = true;
     file->is_rollback = false;
@@ -173,9 +179,20 @@ static int finish_commit(picket_file *file) {
     picket_reclaim_exclusive_mode(file);
     bool has_commit = file->is_deferred || file->has_writes ||
                       (!file->is_stored && picket_may_have_read_pending_commits(file));
+    bool is_unchanged = file->wal != NULL
+                            ? file->wal->expected_number == 0
+                            : !file->is_deferred && !file->has_writes && !file->is_stored;
     file->has_writes = file->is_deferred = file->is_stored = false;
+    // An attached database may have stored its part of the commit by now.
+    bool has_attachments = picket_get_schema(file, FIRST_ATTACHED_INDEX) != NULL;
     if (file->wal != NULL && file->wal->await_code != ABI_OK) {
-        return file->wal->await_code;
+        return has_attachments ? ABI_IOERR_FSYNC : file->wal->await_code;
+    }
+    // The wait for pending commits reports their own error, and their records prove the lease.
+    bool needs_lease = is_unchanged && !has_attachments && (file->wal != NULL || !has_commit);
+    int code = needs_lease ? picket_check_lease(file) : ABI_OK;
+    if (code != ABI_OK) {
+        return code;
     }
     if (file->wal != NULL) {
         bool has_partial_frame = file->wal->needs_second_half;
@@ -187,7 +204,7 @@ static int finish_commit(picket_file *file) {
                    : ABI_OK;
     }
     picket_update_lock_passing(file, true);
-    int code = has_commit ? CALL_FILE(file, OP_CONFIRM_COMMIT) : ABI_OK;
+    code = has_commit ? CALL_FILE(file, OP_CONFIRM_COMMIT) : ABI_OK;
     if (file->state->claims.may_pass_lock && LOAD(file->state->claims.level) == ABI_LOCK_NONE) {
         picket_set_held_level(file, file->requested_level = ABI_LOCK_NONE);
     }

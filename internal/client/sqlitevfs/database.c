@@ -28,6 +28,7 @@ static int close_database(abi_file *base) {
     }
     int code = picket_detach_file(file);
     picket_forget_failed_transaction(file);
+    free(file->last_cause);
     return code;
 }
 

@@ -50,26 +50,27 @@ enum {
     OP_DISCARD_WRITES = 25,
     OP_FAIL_CONNECTION = 26,
     OP_CHECK_FAILURE = 27,
-    OP_START_TRANSACTION = 28,
-    OP_CHECK_HANDOVER = 29,
-    OP_INVALIDATE_CACHE = 30,
-    OP_END_TRANSACTION = 31,
-    OP_REPORT_READS = 32,
-    OP_REPORT_SCAN = 33,
-    OP_WAIT_FOR_LOCK = 34,
-    OP_PASS_LOCK = 35,
-    OP_RUN_PRAGMA = 36,
-    OP_REPORT_JOURNAL_OFF = 37,
-    OP_OPEN_WAL = 38,
-    OP_CLOSE_WAL = 39,
-    OP_READ_WAL = 40,
-    OP_COUNT_FRAMES = 41,
-    OP_WRITE_WAL = 42,
-    OP_REFUSE_WAL_WRITE = 43,
-    OP_REFUSE_SAVED_SNAPSHOT = 44,
-    OP_LOCK_INDEX = 45,
-    OP_UNLOCK_INDEX = 46,
-    OPERATION_COUNT = 47,
+    OP_CHECK_LEASE = 28,
+    OP_START_TRANSACTION = 29,
+    OP_CHECK_HANDOVER = 30,
+    OP_INVALIDATE_CACHE = 31,
+    OP_END_TRANSACTION = 32,
+    OP_REPORT_READS = 33,
+    OP_REPORT_SCAN = 34,
+    OP_WAIT_FOR_LOCK = 35,
+    OP_PASS_LOCK = 36,
+    OP_RUN_PRAGMA = 37,
+    OP_REPORT_JOURNAL_OFF = 38,
+    OP_OPEN_WAL = 39,
+    OP_CLOSE_WAL = 40,
+    OP_READ_WAL = 41,
+    OP_COUNT_FRAMES = 42,
+    OP_WRITE_WAL = 43,
+    OP_REFUSE_WAL_WRITE = 44,
+    OP_REFUSE_SAVED_SNAPSHOT = 45,
+    OP_LOCK_INDEX = 46,
+    OP_UNLOCK_INDEX = 47,
+    OPERATION_COUNT = 48,
     OPEN_CREATES = 1,
     OPEN_READ_ONLY = 2,
     OPEN_AS_MAIN = 4,
@@ -107,6 +108,7 @@ enum {
     LOCK_TABLE_OFFSET = 65536,
     DATABASE_MEMORY_SIZE = 131072,
     HEARTBEAT_MILLISECONDS = 200,
+    SESSION_DESCRIPTOR_COUNT = 4,
     AGENT_TIMEOUT_SECONDS = 30,
     SESSION_CLOSED = 0,
     SESSION_REVOKED = 1,
@@ -119,7 +121,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 150257973,
+    AGENT_VERSION = 1261768103,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -289,12 +291,12 @@ _Static_assert(sizeof(picket_session_reply) == 24, "expected the size in Go");
 
 typedef struct {
     uint32_t status;
-    int32_t error_codes[47];
+    int32_t error_codes[48];
     uint32_t worker_heartbeat_count;
     uint32_t agent_heartbeat_count;
     uint32_t newest_request;
 } picket_session_state;
-_Static_assert(sizeof(picket_session_state) == 204, "expected the size in Go");
+_Static_assert(sizeof(picket_session_state) == 208, "expected the size in Go");
 
 typedef struct {
     picket_message message;

@@ -85,10 +85,12 @@ typedef struct picket_file {
     const char *name; // The argument of xOpen.
     bool is_reader, allows_reacquisition;
     bool has_failed;                // OP_FAIL_CONNECTION has been called, which no reopen cures.
+    bool has_other_owner;           // The last reopen has given SQLITE_BUSY.
     bool is_lost;                   // The engine has refused a reopen.
     int requested_level;            // A copy of claims.level that outlasts a session.
     picket_channel *channel;        // NULL without the agent.
     picket_database_record *record; // NULL without the agent, and for a snapshot.
+    char *last_cause; // Of the last failed call to the agent, which may have ended since.
     const uint32_t *session_status;
     uint32_t handle;
     picket_file_state *state;
@@ -232,6 +234,7 @@ typedef struct {
     uint32_t handle;
     abi_int64 page_size;
     const picket_ownership *previous;
+    char **cause;                 // See picket_call.
     const picket_file *main_file; // Of the same connection, or NULL.
 } picket_open_request;
 
@@ -269,6 +272,7 @@ int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate);
 void picket_update_lock_passing(picket_file *file, bool is_commit);
 bool picket_may_have_read_pending_commits(const picket_file *file);
 int picket_await_pending_commits(picket_file *file, bool releases_lock);
+int picket_check_lease(picket_file *file);
 void picket_defer_commit(picket_file *file);
 int picket_sync_transaction(picket_file *file, bool has_super_journal);
 int picket_check_synced(abi_file *database);
@@ -333,7 +337,11 @@ uint32_t picket_get_indexed_backfill_count(const picket_wal_index *index);
 uint32_t picket_get_index_salt(const picket_wal_index *index);
 uint32_t picket_get_indexed_page_number(const picket_wal_index *index, abi_int64 frame_index);
 
+// late_attachment.c
+int picket_guard_provisional_reads(picket_file *file);
+
 // locking_mode.c
+int picket_replace_page_getter(picket_file *file, sqlite_page_getter *getter, bool is_required);
 int picket_handle_locking_mode(picket_file *file, char **arguments);
 int picket_follow_default_mode(picket_file *file);
 int picket_suspend_exclusive_mode(picket_file *file);

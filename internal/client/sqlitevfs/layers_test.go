@@ -19,7 +19,7 @@ var layers = [][]string{
 	// What SQLite does not tell a VFS.
 	{"file_index", "pager", "attached", "trace_hook", "statement_kind", "failed_transaction", "nested_failure", "locking_mode", "local_guard", "serialize"},
 	// Transactions, and the cases that need no call to the engine.
-	{"queue", "cache", "wal_index", "attachment", "lock_table", "commit", "counters", "locks", "wal_locks"},
+	{"queue", "cache", "wal_index", "attachment", "lock_table", "commit", "late_attachment", "counters", "locks", "wal_locks"},
 	// SQLite's files and the VFS.
 	{"pragma", "superjournal", "journal", "database", "wal", "pathname", "open", "literal_uri", "vfs"},
 }

@@ -174,15 +174,15 @@ static int get_page(sqlite_pager *pager, uint32_t page_number, void **page, int 
 }
 
 // SQLite resets the getter after an I/O error.
-static int intercept_page_getter(picket_file *file, bool is_required) {
-    if (file->pager->xGet == get_page) {
+int picket_replace_page_getter(picket_file *file, sqlite_page_getter *getter, bool is_required) {
+    if (file->pager->xGet == getter) {
         return ABI_OK;
     }
     if (has_compile_option(file, "TEST")) {
         return is_required ? CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT) : ABI_OK;
     }
     file->original_getter = file->pager->xGet;
-    file->pager->xGet = get_page;
+    file->pager->xGet = getter;
     return ABI_OK;
 }
 
@@ -205,7 +205,7 @@ int picket_suspend_exclusive_mode(picket_file *file) {
     }
     // sqlite3_deserialize can replace a Picket main database during the transaction.
     bool is_attached = has_attachments && !is_main(file);
-    int code = is_attached ? intercept_page_getter(file, has_foreign_main) : ABI_OK;
+    int code = is_attached ? picket_replace_page_getter(file, get_page, has_foreign_main) : ABI_OK;
     if (code != ABI_OK) {
         return code;
     }

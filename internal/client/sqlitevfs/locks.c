@@ -2,7 +2,7 @@
 #include <stddef.h>
 #include <sys/param.h>
 
-#include "glue.h"
+#include "agent.h"
 #include "serialize.h"
 
 // Releases what exclusive mode has kept, once that mode has ended.
@@ -18,6 +18,9 @@ int picket_start_transaction(picket_file *file) {
     int code = picket_suspend_exclusive_mode(file);
     if (code != ABI_OK || (code = picket_restore_session(file)) != ABI_OK) {
         return code;
+    }
+    if (file->channel != NULL) {
+        picket_mark_transaction(file->channel, file->wal != NULL);
     }
     picket_update_lock_passing(file, false);
     picket_database_record *record = file->record;
@@ -85,6 +88,13 @@ static int raise_level(picket_file *file, int level) {
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
         code = picket_check_failed_transaction(file);
         code = code == ABI_OK ? picket_guard_local_files(file) : code;
+        code = code == ABI_OK ? picket_check_lease(file) : code;
+        code = code == ABI_OK ? picket_guard_provisional_reads(file) : code;
+    }
+    // In a rollback mode, this lock precedes the first phase of every database.
+    if (code == ABI_OK && level == ABI_LOCK_EXCLUSIVE && file->wal == NULL &&
+        picket_get_schema(file, FIRST_ATTACHED_INDEX) != NULL) {
+        code = picket_await_pending_commits(file, false);
     }
     if (code != ABI_OK) {
         STORE(file->state->claims.level, file->requested_level = previous_level);

@@ -154,6 +154,7 @@ static bool may_be_nested(const picket_call *call) {
     case OP_GET_SIZE:
     case OP_START_TRANSACTION:
     case OP_CHECK_HANDOVER:
+    case OP_CHECK_LEASE:
     case OP_AWAIT_SNAPSHOT:
     case OP_OPEN_WAL:
     case OP_LOCK_INDEX:
@@ -166,6 +167,7 @@ static bool may_be_nested(const picket_call *call) {
 int picket_call_file(picket_file *file, picket_call *call) {
     call->handle = file->handle;
     call->channel = file->channel;
+    call->cause = file->channel != NULL ? &file->last_cause : NULL;
     file->has_failed |= call->operation == OP_FAIL_CONNECTION;
     // The call of the lock's next holder then follows a commit.
     call->has_successor |= LOAD(file->shared->queue.length) != 0;

@@ -1,4 +1,5 @@
 // SQLITE_FCNTL_PRAGMA.
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <strings.h>
@@ -12,6 +13,18 @@ static int check_connection(picket_file *file) {
     for (picket_schema schema = {0}; code == ABI_OK && picket_find_next_schema(file, &schema);) {
         if (schema.file != NULL && !picket_may_bypass_engine(schema.file)) {
             code = CALL_FILE(schema.file, OP_CHECK_FAILURE);
+        }
+    }
+    return code;
+}
+
+// To leave WAL mode, SQLite takes the exclusive lock without a transaction that would reopen a
+// file.
+static int restore_wal_sessions(picket_file *file) {
+    int code = ABI_OK;
+    for (picket_schema schema = {0}; code == ABI_OK && picket_find_next_schema(file, &schema);) {
+        if (schema.file != NULL && schema.file->wal != NULL) {
+            code = picket_restore_session(schema.file);
         }
     }
     return code;
@@ -38,6 +51,10 @@ int picket_handle_pragma(picket_file *file, char **arguments) {
         value[0] = '?';
         return ABI_NOTFOUND;
     }
+    if (strcasecmp(name, "journal_mode") == 0 && value != NULL) {
+        int code = restore_wal_sessions(file);
+        return code == ABI_OK ? ABI_NOTFOUND : code;
+    }
     if (strcasecmp(name, "locking_mode") == 0) {
         return picket_handle_locking_mode(file, arguments);
     }
@@ -60,9 +77,17 @@ int picket_handle_pragma(picket_file *file, char **arguments) {
         return ABI_IOERR_NOMEM;
     }
     strncpy(text, name, PRAGMA_CAPACITY - 1);
-    int code = picket_restore_session(file);
-    if (code == ABI_OK) {
+    // A reopen would wait for the lease, and its file knows no earlier error.
+    bool is_last_error = strcasecmp(name, "picket_last_error") == 0;
+    bool needs_engine = !is_last_error || LOAD(*file->session_status) == SESSION_ACTIVE;
+    int code = needs_engine ? picket_restore_session(file) : ABI_OK;
+    if (code == ABI_OK && needs_engine) {
         code = CALL_FILE(file, OP_RUN_PRAGMA, .payload = text, .size = PRAGMA_CAPACITY);
+    }
+    if (is_last_error && (code != ABI_OK || !needs_engine || text[0] == '\0') &&
+        file->channel != NULL) {
+        snprintf(text, PRAGMA_CAPACITY, "%s", file->last_cause != NULL ? file->last_cause : "");
+        code = ABI_OK;
     }
     if (code == ABI_OK || (code == ABI_ERROR && text[0] != '\0')) {
         arguments[0] = file->vfs->sqlite.mprintf("%s", text);

@@ -127,6 +127,12 @@ static int lock_writer(picket_file *file) {
         code = CALL_FILE(file, OP_LOCK_INDEX, .argument = WRITE_SLOT);
     }
     if (code == ABI_OK) {
+        code = picket_check_lease(file);
+    }
+    if (code == ABI_OK) {
+        code = picket_guard_provisional_reads(file);
+    }
+    if (code == ABI_OK) {
         code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
     // SQLite would detect this by a change of the index header.

@@ -191,7 +191,7 @@ func (t *Transaction) commitBlocks() error {
 		return err
 	}
 	if isInline && len(payload) == 0 && t.size == c.state.getSize() {
-		return nil
+		return c.session.CheckLease() // Another owner may have changed the bytes that it leaves as they were.
 	}
 	wait := c.meter.StartCommit()
 	err = t.storePayload(payload, isInline)

@@ -1,0 +1,48 @@
+package sharing_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+// takeFromPausedOwner adds item 2.
+func takeFromPausedOwner(cluster *harness.Cluster, owner *harness.Client) {
+	owner.Pause()
+	cluster.StartClient(harness.Driver, "orders?lock_timeout=60s").MustExecute(insertItem(2))
+	owner.Resume()
+}
+
+func TestIdleConnectionLearnsOfATakeover(t *testing.T) {
+	t.Parallel()
+	runInJournalModes(t, func(t *testing.T, cluster *harness.Cluster, _ *harness.Host) {
+		owner := cluster.StartClient(harness.Extension, "orders")
+		owner.MustExecute(selectItems)
+		takeFromPausedOwner(cluster, owner)
+		waitForFlag(t, "a failed check", func() bool {
+			_, err := owner.Execute("PRAGMA picket_check_connection")
+			return err != nil
+		})
+	})
+}
+
+// The patch keeps the owner from learning of the takeover by itself, as in the moment after its pause.
+func TestWriteWithoutChangesNeedsTheLease(t *testing.T) {
+	t.Parallel()
+	extensionPath := harness.BuildPatchedExtension(t, harness.Patch{Path: enginePath + "database.go", Function: "notifyLeaseFailure", Statement: "if true { return }"})
+	cluster := harness.StartCluster(t, "--lease", "2s")
+	scriptPath := harness.GetRootDirectory() + "/test/sharing/testdata/unchanged_writes.py"
+	harness.MustRunCommand(t, cluster.NewCommand(harness.RequirePython(t), scriptPath, extensionPath))
+}
+
+func TestReacquisitionAfterAMoveOfSchemaPages(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	pooled, job := cluster.StartClient(harness.Extension, "orders?reacquire=1"), cluster.StartClient(harness.Extension, "orders?takeover=1")
+	pooled.MustExecute("PRAGMA auto_vacuum=FULL", "CREATE TABLE item(id)", "CREATE VIRTUAL TABLE search USING fts5(text)", "CREATE TABLE filler AS SELECT zeroblob(100000)",
+		"CREATE VIEW long AS SELECT '"+strings.Repeat("x", 10000)+"'", "DELETE FROM filler", "INSERT INTO search(search, rank) VALUES ('automerge', 8)")
+	job.MustExecute(insertItem(1))
+	job.MustClose()
+	pooled.ExpectOutput(selectItems, "1")
+}
