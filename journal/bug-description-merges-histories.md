@@ -10,7 +10,7 @@ changed to the restored history, whose majority had the database, and the open g
 ## Fix
 
 A query about the catalog uses replies of one history only. Each attempt starts with nothing, and counts only if the client is still in the history in which it began. The lists of all groups, for
-`db list` and `db check`, start again if the history has changed between two groups. That second route comes from reading, and has no test of its own.
+`db list` and `db check`, start again if the history has changed between two groups. A model that tested the operator's tools showed that second route: `db list` gave 53 of 100 databases.
 
 ## Cost
 
@@ -18,4 +18,4 @@ None outside a restore.
 
 ## Test
 
-`TestDescriptionCombinesNoHistories`.
+`TestDescriptionCombinesNoHistories` and `TestListCombinesNoHistories`.

@@ -22,7 +22,7 @@ Refusing the start of such a node was the other option. It would have stopped ev
 ## Cost
 
 A returning former member sends one request to each member of each group that it has left, and keeps those logs while that group has no majority. `MergeLogs` and `DiskSurvey` gain a field in
-`picket/5`. A recovery that needs a former member's logs is refused while that node or a member runs release 0.3.0.
+`picket/5`. A recovery is refused while a running node has release 0.3.0.
 
 ## Test
 

@@ -13,7 +13,7 @@ func (n *Node) surveyDisk(request *wire.SurveyDisk) (page *wire.DiskSurvey, err 
 	if !n.isRegistered.Load() || !n.hints.IsLoaded() {
 		return nil, fmt.Errorf("%w: it is starting", wire.StatusNotReady)
 	}
-	page = &wire.DiskSurvey{KnowsFormerHolders: true}
+	page = &wire.DiskSurvey{IsUpgraded: true}
 	page.IsLastPage = n.fillGroupPage(request.FirstGroup, func(index placement.GroupIndex) codec.Value {
 		page.Groups = append(page.Groups, n.surveyGroup(index))
 		return &page.Groups[len(page.Groups)-1]
@@ -29,7 +29,16 @@ func (n *Node) surveyGroup(index placement.GroupIndex) wire.GroupSurvey {
 		Hints: n.hints.ListRanges(index), Shards: n.shards.ListShards([]placement.GroupIndex{index}),
 	}
 	for _, database := range n.locks.ListDatabases(index) {
-		survey.Logs = append(survey.Logs, wire.LogSurvey{Ranges: database.SummarizeLog(true).Ranges, State: database.GetLockState()})
+		// A chunk is freed only after a checkpoint, so the state is read last.
+		log, indexedChunks := database.SummarizeLog(true), database.ListIndexedChunks()
+		survey.Logs = append(survey.Logs, wire.LogSurvey{
+			Ranges: log.Ranges, Chunks: log.IntactChunks, IndexedChunks: indexedChunks,
+			RequiredCheckpoint: readRequiredCheckpoint(database, n.clusterMap.Load().Layout), State: database.GetLockState(),
+		})
+	}
+	for _, key := range n.shards.ListDamagedShards(index) {
+		state, _ := n.shards.GetState(key)
+		survey.DamagedShards = append(survey.DamagedShards, state)
 	}
 	g := &n.groups[index]
 	g.mutex.Lock()

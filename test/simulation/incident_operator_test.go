@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/monitor/recovery"
@@ -79,9 +78,7 @@ func (in *incident) followManual() error {
 		return errors.New("groups wait for a recovery")
 	}
 	if hasPersisted(&in.damagedSince, evaluated.DamagedDatabaseCount > 0 && !isWaiting) {
-		in.deleteDamagedDatabases(func(ctx context.Context, databases operator) ([]catalog.Damage, error) {
-			return databases.FindDamage(ctx)
-		})
+		in.deleteDamagedDatabases()
 	}
 	for _, host := range in.listHosts() {
 		if in.getNodeState(host).excludedDatabases != "" {
@@ -91,9 +88,6 @@ func (in *incident) followManual() error {
 		if !in.isRegistered(host) {
 			return fmt.Errorf("%s is not registered", host.name)
 		}
-	}
-	if evaluated.Health == status.Healthy && in.countLostDisks() > 1 && in.deleteDamagedDatabases(in.findLostChunks) > 0 {
-		return errors.New("exports fail")
 	}
 	return checkStatusHealth(evaluated)
 }
@@ -202,13 +196,12 @@ func (in *incident) restoreMap(mayForce bool) {
 	}
 }
 
-// deleteDamagedDatabases returns the number of databases that findDamage has listed.
-func (in *incident) deleteDamagedDatabases(findDamage func(context.Context, operator) ([]catalog.Damage, error)) int {
+func (in *incident) deleteDamagedDatabases() {
 	databases := startOperatorWith(quorum.Options{Network: in.admin, Clock: newSkewedClock(0).readTime, Seeds: in.monitors.endpoints, Seed: in.random.Uint64()})
 	defer databases.Close()
 	ctx, cancel := context.WithTimeout(in.ctx, recoveryTimeout)
 	defer cancel()
-	damages, err := findDamage(ctx, databases)
+	damages, err := databases.FindDamage(ctx)
 	in.logger.Info("OPERATOR has checked the databases", "damages", fmt.Sprintf("%+v", damages), "error", err)
 	for _, damage := range damages {
 		if lostCount := in.countLostDisks(); lostCount < min(placement.ReplicaCount, in.minMemberCount-1) {
@@ -224,25 +217,6 @@ func (in *incident) deleteDamagedDatabases(findDamage func(context.Context, oper
 			model.isSuspended.Store(false)
 		}
 	}
-	return len(damages)
-}
-
-// findLostChunks opens and closes every database, which writes a checkpoint. Neither the status nor `picket db check` knows of a chunk without any copy.
-func (in *incident) findLostChunks(ctx context.Context, databases operator) (damages []catalog.Damage, _ error) {
-	for _, model := range in.databases {
-		model.isSuspended.Store(true)
-		defer model.isSuspended.Store(false)
-	}
-	for _, model := range in.databases {
-		opened, err := databases.volumes.Open(ctx, model.name, quorum.OpenOptions{LockTimeout: new(time.Minute)})
-		if err == nil {
-			err = opened.Close(ctx)
-		}
-		if errors.Is(err, quorum.ErrNoCopy) && strings.Contains(err.Error(), "read chunk") {
-			damages = append(damages, catalog.Damage{Name: model.name})
-		}
-	}
-	return damages, nil
 }
 
 // isRefused reports whether the node has stopped because of its disk, or whether the leader lists it as conflicting.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // A has voted throughout, and of the four named nodes only B runs at first.
@@ -104,18 +104,70 @@ func TestAbandonGivesUpNoDiskWhileEveryGroupServes(t *testing.T) {
 }
 
 // D and E have the record that refers to the chunks.
-func TestKnownBugLostChunksAreNotListed(t *testing.T) {
+func TestLostChunksAreListed(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.blockCheckpoints()
+		unblockCheckpoints := s.blockCheckpoints()
 		s.blockMessages(selectTypes("DE", &wire.WriteChunk{}))
-		s.blockMessages(selectTypes("AB", &wire.Append{}))
+		unblockAppends := s.blockMessages(selectTypes("AB", &wire.Append{}))
 		owner, unblockCatchUps := s.openOn(memberLetters), s.blockCatchUps()
 		s.requireSuccess("commit chunks", owner.fillBlocks(0, chunkedBlockCount, 'c'))
 		owner.client.killProcess()
 		s.restartOnEmptyDisks("ABC")
 		unblockCatchUps()
 		s.databases = nil
-		report := s.requireRecovery(s.createAbandonRequest("ABC"))
-		knownbug.ExpectFailure(t, "a database that has lost only chunks is not listed", checkEqual(len(report.DamagedNames)+s.requireStatus().DamagedDatabaseCount > 0, true))
+		s.requirePredictedDamage(s.createAbandonRequest("ABC"), s.model.name)
+		s.requireEqual("damaged databases", len(s.requireRecovery(s.createAbandonRequest("ABC")).DamagedNames), 1)
+		unblockCheckpoints()
+		unblockAppends()
+		s.requireDamageUntilDelete(false)
+	})
+}
+
+// The record that names the content is on D and E. Only A, B and C had the content, or C still has it with a bad block.
+func TestLostContentIsPredicted(t *testing.T) {
+	t.Run("bulk load", func(t *testing.T) {
+		runScenario(t, func(s *scenario) {
+			owner := s.openOn("CDE")
+			commit := owner.requireBulkLoad()
+			s.blockCheckpoints()
+			s.requireSuccess("commit", commit())
+			owner.client.killProcess()
+			s.restartOnEmptyDisks("ABC")
+			s.databases = nil
+			s.requirePredictedDamage(s.createAbandonRequest("ABC"), s.model.name)
+		})
+	})
+	t.Run("bad block", func(t *testing.T) {
+		runScenarioWith(t, foldImmediately, func(s *scenario) {
+			s.createFoldedStripes()
+			s.databases = nil
+			s.applyToMembers("ABC", (*nodeHost).cutPower)
+			s.getMember('C').changeDisk(s.corruptLastBlocks)
+			s.restartOnEmptyDisks("AB")
+			s.getMember('C').startProcess()
+			time.Sleep(time.Minute)
+			s.requirePredictedDamage(s.createAcceptRequest("AB"), s.model.name)
+		})
+	})
+}
+
+// The chunks of a commit that a later owner has replaced are needed by nobody, although A still has its record.
+func TestLostChunksOfAReplacedRecordAreNoDamage(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.blockCheckpoints()
+		s.blockMessages(selectTypes("AB", &wire.WriteChunk{}))
+		owner := s.openOn(memberLetters)
+		s.blockMessages(selector{client: owner.client.name, members: "BCDE", types: []wire.Message{&wire.Append{}}})
+		s.requireError("commit on one member", owner.fillBlocks(0, chunkedBlockCount, 'c'), quorum.ErrUnknownOutcome)
+		owner.client.killProcess()
+		unblockCatchUps := s.blockCatchUps()
+		successor := s.openOn("BCD")
+		successor.client.killProcess()
+		s.restartOnEmptyDisks("CDE")
+		unblockCatchUps()
+		s.requirePredictedDamage(s.createAbandonRequest("CDE"))
+		s.requireRecovery(s.createAbandonRequest("CDE"))
+		s.verifyOn(memberLetters, successor)
 	})
 }

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // commitSecondBlock opens the database, commits value to block 1, and closes it, which stores a checkpoint.
@@ -182,5 +185,39 @@ func TestDescriptionCombinesNoHistories(t *testing.T) {
 		unblock()
 		unblockMaps()
 		s.requireSuccess("describe", waitForDescription())
+	})
+}
+
+// Group 0 answers before the restore, and group 1 after it.
+func TestListCombinesNoHistories(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Layout.GroupCount = 2 }, func(s *scenario) {
+		survivor := s.startOperator()
+		defer survivor.Close()
+		restoreDisks, restoreMonitors := s.copyDisks(memberLetters), s.monitors.store.TakeSnapshot()
+		for index := range 8 {
+			s.requireSuccess("close", s.requireOpen(survivor, fmt.Sprint("lost-", index)).Close(s.ctx))
+		}
+		time.Sleep(witnessDelay)
+		_, err := survivor.client.FetchMap(s.ctx)
+		s.requireSuccess("fetch the map", err)
+		var isRestored atomic.Bool
+		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if request, isList := message.Request.(*wire.ListLocks); isList && message.Client == "admin" && request.Group == 1 && !isRestored.Load() {
+				return simnet.Reset
+			}
+			return simnet.Deliver
+		})
+		waitForList := startOperation(func() error {
+			states, err := survivor.client.ListLockStates(s.ctx)
+			return cmp.Or(err, checkEqual(len(states), 0))
+		})
+		time.Sleep(100 * time.Millisecond)
+		restorePower := s.cutPower(s.nodes[:s.NodeCount])
+		restoreDisks()
+		restoreMonitors()
+		s.observer.forgetHistory()
+		restorePower()
+		isRestored.Store(true)
+		s.requireSuccess("list", waitForList())
 	})
 }

@@ -40,7 +40,7 @@ type cursor struct {
 	// size is the number of bytes in the initial changes.
 	size int
 	// chunks supplies further changes.
-	chunks []chunkReference
+	chunks []wire.ChunkReference
 	// spill is that of the layer. source is set instead for a bulk load, whose chunks exist only there and have no id.
 	spill  *spillfile.File
 	source io.ReaderAt
@@ -84,8 +84,8 @@ func createCursors(layout placement.Layout, source *layer, blockCount uint64) []
 		}
 	}
 	if source.chunks != nil {
-		for shard, chunks := range source.chunks.chunksByShard {
-			for len(chunks) > 0 && chunks[len(chunks)-1].firstBlock >= blockCount {
+		for shard, chunks := range source.chunks.ChunksByShard {
+			for len(chunks) > 0 && chunks[len(chunks)-1].FirstBlock >= blockCount {
 				chunks = chunks[:len(chunks)-1]
 			}
 			cursors[shard].chunks, cursors[shard].spill = chunks, source.spill
@@ -263,7 +263,7 @@ func (w *batchWriter) takeNextBlock(ctx context.Context, plan *batchPlan, change
 // from the spill file if the chunk is one run of blocks, and the file's copy has the chunk's checksum.
 func (w *batchWriter) readNextChunk(ctx context.Context, current *cursor) ([]change, error) {
 	reference := current.chunks[0]
-	blocks := blockset.Range{First: reference.firstBlock, End: reference.lastBlock + 1}
+	blocks := blockset.Range{First: reference.FirstBlock, End: reference.LastBlock + 1}
 	buildChunk := func(file io.ReaderAt, encode func([]byte, func(blockVisitor) error) ([]byte, error)) ([]byte, error) {
 		if current.buffer == nil {
 			current.buffer = w.manager.acquireBuffer()
@@ -278,7 +278,7 @@ func (w *batchWriter) readNextChunk(ctx context.Context, current *cursor) ([]cha
 		return decodeDeltas(payload, nil)
 	}
 	if current.spill != nil && blocks.GetCount() <= w.manager.limits.TransferBlockCount {
-		if payload, err := buildChunk(current.spill, w.getChunkStore().encodeChunk); err == nil && wire.ComputeChunkChecksum(payload) == reference.id.Checksum {
+		if payload, err := buildChunk(current.spill, w.getChunkStore().encodeChunk); err == nil && wire.ComputeChunkChecksum(payload) == reference.ID.Checksum {
 			return decodeDeltas(payload, nil)
 		}
 	}

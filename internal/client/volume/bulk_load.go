@@ -96,10 +96,10 @@ func (l *BulkLoad) writeShards(ctx context.Context, source io.ReaderAt) error {
 // writeShard sends every block of shard, whatever the replicas have.
 func (l *BulkLoad) writeShard(ctx context.Context, shard placement.ShardIndex, source io.ReaderAt) error {
 	c := l.committer
-	var chunks []chunkReference
+	var chunks []wire.ChunkReference
 	for block, end := uint64(0), placement.CountBlocks(l.target.Size); block < end; block = c.findTransfer(block).End {
 		if c.layout.GetShard(block) == shard {
-			chunks = append(chunks, chunkReference{firstBlock: block, lastBlock: min(c.findTransfer(block).End, end) - 1})
+			chunks = append(chunks, wire.ChunkReference{FirstBlock: block, LastBlock: min(c.findTransfer(block).End, end) - 1})
 		}
 	}
 	source = paddedReader{io.NewSectionReader(source, 0, int64(l.target.Size))}

@@ -55,8 +55,8 @@ func (s chunkStore) uploadChunk(visitBlocks func(blockVisitor) error) (wire.Chun
 }
 
 // downloadChunk returns the blocks of a chunk in ascending order.
-func (s chunkStore) downloadChunk(ctx context.Context, reference chunkReference) ([]change, error) {
-	payload, err := s.session.ReadChunk(ctx, reference.id)
+func (s chunkStore) downloadChunk(ctx context.Context, reference wire.ChunkReference) ([]change, error) {
+	payload, err := s.session.ReadChunk(ctx, reference.ID)
 	if isCorruptEverywhere(err) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -65,7 +65,7 @@ func (s chunkStore) downloadChunk(ctx context.Context, reference chunkReference)
 		changes, err = decodeDeltas(payload, nil)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the chunk of record %d for blocks %d to %d: %w", reference.id.LSN, reference.firstBlock, reference.lastBlock, err)
+		return nil, fmt.Errorf("read the chunk of record %d for blocks %d to %d: %w", reference.ID.LSN, reference.FirstBlock, reference.LastBlock, err)
 	}
 	return changes, nil
 }
@@ -118,9 +118,9 @@ func (f *chunkFinder) findChange(source *layer, block uint64) (*change, error) {
 	if source.chunks == nil {
 		return source.getLatestChanges()[block], nil
 	}
-	references := source.chunks.chunksByShard[f.layout.GetShard(block)]
-	index, _ := slices.BinarySearchFunc(references, block, func(r chunkReference, block uint64) int { return cmp.Compare(r.lastBlock, block) })
-	if index == len(references) || block < references[index].firstBlock {
+	references := source.chunks.ChunksByShard[f.layout.GetShard(block)]
+	index, _ := slices.BinarySearchFunc(references, block, func(r wire.ChunkReference, block uint64) int { return cmp.Compare(r.LastBlock, block) })
+	if index == len(references) || block < references[index].FirstBlock {
 		return nil, nil
 	}
 	chunk, err := f.loadChunk(references[index])
@@ -134,14 +134,14 @@ func (f *chunkFinder) findChange(source *layer, block uint64) (*change, error) {
 	return &chunk.changes[index], nil
 }
 
-func (f *chunkFinder) loadChunk(reference chunkReference) (*loadedChunk, error) {
-	if f.current != nil && f.current.id == reference.id {
+func (f *chunkFinder) loadChunk(reference wire.ChunkReference) (*loadedChunk, error) {
+	if f.current != nil && f.current.id == reference.ID {
 		return f.current, nil
 	}
 	f.current = nil
-	slot := &f.manager.recentChunks[reference.id.Checksum%uint64(len(f.manager.recentChunks))]
+	slot := &f.manager.recentChunks[reference.ID.Checksum%uint64(len(f.manager.recentChunks))]
 	chunk := slot.Load()
-	if chunk == nil || chunk.id != reference.id || chunk.name != f.name {
+	if chunk == nil || chunk.id != reference.ID || chunk.name != f.name {
 		if !f.admitDownload() {
 			return nil, errChunkSkipped
 		}
@@ -149,7 +149,7 @@ func (f *chunkFinder) loadChunk(reference chunkReference) (*loadedChunk, error) 
 		if err != nil {
 			return nil, err
 		}
-		chunk = &loadedChunk{name: f.name, id: reference.id, changes: changes}
+		chunk = &loadedChunk{name: f.name, id: reference.ID, changes: changes}
 		slot.Store(chunk)
 	}
 	f.current = chunk

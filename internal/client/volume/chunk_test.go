@@ -22,8 +22,8 @@ func runWithChunks(t *testing.T, run func(t *testing.T, successor *Volume, scatt
 		successor.reader.state.mutex.Lock()
 		layers := successor.reader.state.memtable.sealedLayers
 		successor.reader.state.mutex.Unlock()
-		for _, reference := range layers[slices.IndexFunc(layers, func(l *layer) bool { return l.chunks != nil })].chunks.chunksByShard[0] {
-			list = append(list, reference.firstBlock)
+		for _, reference := range layers[slices.IndexFunc(layers, func(l *layer) bool { return l.chunks != nil })].chunks.ChunksByShard[0] {
+			list = append(list, reference.FirstBlock)
 		}
 		require.Greater(t, len(list), 2)
 		run(t, successor, blockset.WrapList(list))

@@ -68,9 +68,7 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 	}
 	defer clear(c.decodedChanges[:min(len(content.changes), cap(c.decodedChanges))])
 	if content.chunks != nil {
-		for _, reference := range slices.Concat(content.chunks.chunksByShard...) {
-			record.Chunks = append(record.Chunks, reference.id)
-		}
+		record.Chunks = content.chunks.ListChunks()
 	}
 	position, err := c.session.Append(record)
 	if err != nil {

@@ -24,7 +24,7 @@ type layer struct {
 	position wire.Position
 	// minSize and maxSize bound the volume size before, between and after the records. maxSize includes a bulk load's intent.
 	minSize, maxSize uint64
-	chunks           *chunkIndex
+	chunks           *wire.ChunkIndex
 	// spill saves the checkpoint the download of chunks. It is nil after a recovery.
 	spill      *spillfile.File
 	memorySize int64
@@ -96,7 +96,7 @@ func (o *memtable) addRecord(position wire.Position, content commit) {
 	active.minSize, active.maxSize = min(active.minSize, position.Size), max(active.maxSize, position.Size, content.bulkLoadSize)
 	active.position, o.head = position, position
 	if content.chunks != nil {
-		o.chunkedBlockCount += content.chunks.blockCount
+		o.chunkedBlockCount += content.chunks.BlockCount
 		o.sealLayers()
 	}
 	o.endsWithBulkLoadIntent = content.kind == wire.RecordBulkLoadIntent
@@ -127,7 +127,7 @@ func (o *memtable) advanceCheckpoint(checkpoint wire.Checkpoint) {
 		dropped := remaining[0]
 		o.memorySize -= dropped.memorySize
 		if dropped.chunks != nil {
-			o.chunkedBlockCount -= dropped.chunks.blockCount
+			o.chunkedBlockCount -= dropped.chunks.BlockCount
 		}
 		if o.snapshotCount == 0 {
 			dropped.changes.releaseSlabs(&o.pools.changes)

@@ -10,32 +10,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// chunkReference says that a chunk holds some of the blocks in [firstBlock, lastBlock].
-type chunkReference struct {
-	id                    wire.ChunkID
-	firstBlock, lastBlock uint64
-}
-
-// CodeFields implements codec.Value.
-func (r *chunkReference) CodeFields(c *codec.Codec) {
-	r.id.CodeFields(c)
-	codec.CodeInteger(c, &r.firstBlock)
-	codec.CodeInteger(c, &r.lastBlock)
-}
-
-// chunkIndex describes a commit that is too large for one record.
-type chunkIndex struct {
-	blockCount uint64
-	// chunksByShard lists the chunks of each shard in ascending block order.
-	chunksByShard [][]chunkReference
-}
-
-// CodeFields implements codec.Value.
-func (i *chunkIndex) CodeFields(c *codec.Codec) {
-	codec.CodeInteger(c, &i.blockCount)
-	codec.CodeSlice(c, &i.chunksByShard, codec.CodeValues[chunkReference])
-}
-
 // change is a block delta, linked to the earlier ones that it builds on. It is immutable once its layer has linked it.
 type change struct {
 	delta.Block
@@ -48,7 +22,7 @@ type change struct {
 type commit struct {
 	kind    wire.RecordKind
 	changes []change
-	chunks  *chunkIndex
+	chunks  *wire.ChunkIndex
 	// bulkLoadSize is the size in bytes that the intent of a bulk load names.
 	bulkLoadSize uint64
 	// spill, if not nil, is the spill file of the transaction that wrote chunks.
@@ -70,13 +44,13 @@ func decodePayload(payload []byte, layout placement.Layout, scratch []change) (c
 	return content, err
 }
 
-func decodeChunkIndex(data []byte, layout placement.Layout) (*chunkIndex, error) {
-	var index chunkIndex
+func decodeChunkIndex(data []byte, layout placement.Layout) (*wire.ChunkIndex, error) {
+	var index wire.ChunkIndex
 	if err := codec.DecodeValue(data, &index); err != nil {
 		return nil, fmt.Errorf("%w: chunk index: %w", ErrCorrupt, err)
 	}
-	if len(index.chunksByShard) != int(layout.ShardCount) {
-		return nil, fmt.Errorf("%w: chunk index has %d shards, expected %d", ErrCorrupt, len(index.chunksByShard), layout.ShardCount)
+	if len(index.ChunksByShard) != int(layout.ShardCount) {
+		return nil, fmt.Errorf("%w: chunk index has %d shards, expected %d", ErrCorrupt, len(index.ChunksByShard), layout.ShardCount)
 	}
 	return &index, nil
 }

@@ -124,12 +124,12 @@ func (p *preuploader) invalidateTail(first uint64) {
 }
 
 // findChunk returns the valid chunk that starts at block. stopUploads must precede it.
-func (p *preuploader) findChunk(block uint64) (reference *chunkReference) {
+func (p *preuploader) findChunk(block uint64) (reference *wire.ChunkReference) {
 	chunk := p.chunks[block]
 	if chunk == nil || chunk.id.LSN != p.usedLSN || chunk.isInvalidated.Load() {
 		return nil
 	}
-	return &chunkReference{id: chunk.id, firstBlock: block, lastBlock: chunk.blocks.End - 1}
+	return &wire.ChunkReference{ID: chunk.id, FirstBlock: block, LastBlock: chunk.blocks.End - 1}
 }
 
 // stopUploads waits for the uploads in flight, and cancels the others. It returns

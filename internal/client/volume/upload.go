@@ -40,7 +40,7 @@ func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	references := make([][]*chunkReference, c.layout.ShardCount)
+	references := make([][]*wire.ChunkReference, c.layout.ShardCount)
 	collected := make([][]uint64, c.layout.ShardCount)
 	startUpload := func(shard int) error {
 		blocks := collected[shard]
@@ -53,12 +53,12 @@ func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 		if err := acquireSlot(ctx, c.manager.uploadSlots); err != nil {
 			return err
 		}
-		reference := &chunkReference{firstBlock: blocks[0], lastBlock: blocks[len(blocks)-1]}
+		reference := &wire.ChunkReference{FirstBlock: blocks[0], LastBlock: blocks[len(blocks)-1]}
 		references[shard], collected[shard] = append(references[shard], reference), nil
 		group.Go(func() (err error) {
 			defer c.manager.uploadSlots.Release(1)
 			defer panics.Capture(&err)
-			reference.id, err = c.getChunkStore().uploadChunk(func(visit blockVisitor) error { return c.dirtyBlocks.visitBlocks(blocks, visit) })
+			reference.ID, err = c.getChunkStore().uploadChunk(func(visit blockVisitor) error { return c.dirtyBlocks.visitBlocks(blocks, visit) })
 			return err
 		})
 		return nil
@@ -78,7 +78,7 @@ func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 				}
 			}
 			if uploaded != nil {
-				references[shard], uploadedEnd = append(references[shard], uploaded), uploaded.lastBlock+1
+				references[shard], uploadedEnd = append(references[shard], uploaded), uploaded.LastBlock+1
 			} else {
 				collected[shard] = append(collected[shard], block)
 			}
@@ -93,10 +93,10 @@ func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	index := chunkIndex{blockCount: uint64(c.dirtyBlocks.getCount()), chunksByShard: make([][]chunkReference, len(references))}
+	index := wire.ChunkIndex{BlockCount: uint64(c.dirtyBlocks.getCount()), ChunksByShard: make([][]wire.ChunkReference, len(references))}
 	for shard := range references {
 		for _, reference := range references[shard] {
-			index.chunksByShard[shard] = append(index.chunksByShard[shard], *reference)
+			index.ChunksByShard[shard] = append(index.ChunksByShard[shard], *reference)
 		}
 	}
 	return codec.AppendValue([]byte{byte(wire.RecordChunkIndex)}, &index), nil

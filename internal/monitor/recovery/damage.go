@@ -24,6 +24,9 @@ type evidence struct {
 	ranges []wire.RecordRange
 	shards []wire.ShardState
 	hints  []wire.HintRange
+	// damagedShards is the part of shards that lacks blocks.
+	damagedShards []wire.ShardState
+	logs          []surveyedLog
 }
 
 func collectEvidence(layout placement.Layout, disks surveys) map[string]*evidence {
@@ -38,12 +41,17 @@ func collectEvidence(layout placement.Layout, disks surveys) map[string]*evidenc
 		for _, group := range disks[node].Groups {
 			for _, log := range group.Logs {
 				e := ensureEvidence(log.State.Name)
+				e.logs = append(e.logs, surveyedLog{&log, group.Group})
 				if e.addLog(&log); layout.GetLockGroup(log.State.Name) == group.Group {
 					e.home, e.homeStates[node] = commitlog.MergeStates(e.home, log.State), log.State
 				}
 			}
 			for _, shard := range group.Shards {
 				ensureEvidence(placement.GetLockName(shard.Name)).addShard(shard)
+			}
+			for _, shard := range group.DamagedShards {
+				e := ensureEvidence(placement.GetLockName(shard.Name))
+				e.damagedShards = append(e.damagedShards, shard)
 			}
 			for _, hint := range group.Hints {
 				e := ensureEvidence(placement.GetLockName(hint.Name))
@@ -130,13 +138,18 @@ func (e *evidence) findLogEnd() uint64 {
 	return end
 }
 
-// hasLostShard reports whether no replica of some shard reaches the version in the checkpoint, even with hints.
-func (e *evidence) hasLostShard(layout placement.Layout, name string) bool {
-	checkpoint := &e.home.Checkpoint
+// hasLostShard reports whether no intact replica of some shard reaches the version in checkpoint, even with hints.
+func (e *evidence) hasLostShard(layout placement.Layout, name string, checkpoint *wire.Checkpoint) bool {
+	intactShards := slices.Clone(e.shards)
+	for _, damaged := range e.damagedShards {
+		if index := slices.Index(intactShards, damaged); index >= 0 {
+			intactShards = slices.Delete(intactShards, index, index+1)
+		}
+	}
 	shardName := checkpoint.GetShardName(name)
 	for shard := range placement.ShardIndex(layout.CountShards(min(checkpoint.Size, e.home.Last.Size))) {
 		var version uint64
-		for _, replica := range e.shards {
+		for _, replica := range intactShards {
 			if replica.Name == shardName && replica.Shard == shard {
 				version = max(version, replica.AppliedLSN)
 			}
@@ -156,6 +169,10 @@ func computeRequirements(clusterMap *placement.Map, p *plan, disks surveys) (req
 	for _, name := range slices.Sorted(maps.Keys(evidenceByName)) {
 		e, home := evidenceByName[name], clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 		requirement := wire.Requirement{Name: name, LSN: e.computeRequiredLSN(home, disks)}
+		// The owners of these logs are fenced, so one survey is exact. A record without its chunks makes the log as useless as a gap does.
+		if requirement.LSN > 0 && e.lacksChunk(e, p.isAffected) {
+			requirement.LSN = max(requirement.LSN, e.findLogEnd()+1)
+		}
 		if p.isAffected(home.Index) || home.HasLegacyLoss() {
 			requirement.Epoch = e.computeMinEpoch(requirement.LSN)
 		}
@@ -166,7 +183,7 @@ func computeRequirements(clusterMap *placement.Map, p *plan, disks surveys) (req
 	return requirements
 }
 
-// listDamagedNames returns the names for which later lacks a record or a shard version that earlier requires. It takes
+// listDamagedNames returns the names for which later lacks a record, a chunk or a shard version that earlier requires. It takes
 // two surveys, because one alone can see a running owner's checkpoint or record on one node and miss its predecessor on another.
 func listDamagedNames(clusterMap *placement.Map, earlier, later surveys) (names []string) {
 	layout := clusterMap.Layout
@@ -177,7 +194,8 @@ func listDamagedNames(clusterMap *placement.Map, earlier, later surveys) (names 
 		if stored == nil || stored.home.Checkpoint.LSN != required.home.Checkpoint.LSN {
 			continue
 		}
-		if stored.findLogEnd() < required.computeRequiredLSN(clusterMap.Groups[layout.GetLockGroup(name)], earlier) || stored.hasLostShard(layout, name) {
+		if stored.findLogEnd() < required.computeRequiredLSN(clusterMap.Groups[layout.GetLockGroup(name)], earlier) ||
+			stored.lacksChunk(required, func(placement.GroupIndex) bool { return true }) || stored.hasLostShard(layout, name, stored.findRequiredCheckpoint(required)) {
 			names = append(names, name)
 		}
 	}

@@ -78,26 +78,23 @@ func createPlan(clusterMap *placement.Map, request *wire.Recover, disks surveys)
 	if len(request.OldNodes) == 0 && !slices.ContainsFunc(p.affectedGroups, isBlocked) {
 		p.affectedGroups = nil // Repair replaces the disks, and no connection has to fail.
 	}
-	return p, p.addFormerHolders(clusterMap, disks)
+	earlierNodes := slices.DeleteFunc(slices.Clone(p.participants), func(node placement.NodeID) bool { return disks[node].IsUpgraded })
+	if (len(p.affectedGroups) > 0 || clusterMap.HasLegacyLoss()) && len(earlierNodes) > 0 {
+		return nil, fmt.Errorf("%w: release 0.3.0 would omit logs and damage from a recovery; upgrade %s first", wire.StatusInvalid, placement.JoinNodeNames(earlierNodes))
+	}
+	p.addFormerHolders(clusterMap, disks)
+	return p, nil
 }
 
-func (p *plan) addFormerHolders(clusterMap *placement.Map, disks surveys) error {
+func (p *plan) addFormerHolders(clusterMap *placement.Map, disks surveys) {
 	for _, index := range p.affectedGroups {
 		holders := clusterMap.Groups[index].ListLogHolders()
 		for _, node := range p.participants {
-			if len(disks.getGroup(node, index).Logs) == 0 || slices.Contains(holders, node) {
-				continue
+			if len(disks.getGroup(node, index).Logs) > 0 && !slices.Contains(holders, node) {
+				p.formerHolders = append(p.formerHolders, wire.FormerHolder{Group: index, Node: node})
 			}
-			for _, required := range append(placement.ListNodes(clusterMap.Groups[index].Members), node) {
-				if disk := disks[required]; disk != nil && !disk.KnowsFormerHolders {
-					return fmt.Errorf("%w: %s has logs of group %d, which it has left, and release 0.3.0 would omit them; upgrade %s first",
-						wire.StatusInvalid, node.GetName(), index, required.GetName())
-				}
-			}
-			p.formerHolders = append(p.formerHolders, wire.FormerHolder{Group: index, Node: node})
 		}
 	}
-	return nil
 }
 
 // countUnreliableDisks includes the former members of an unfinished change, which can have the only copy of a commit.

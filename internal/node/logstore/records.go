@@ -30,6 +30,7 @@ type indexedRecord struct {
 	exists   bool
 	// hasRaisedEpoch says that the entry at location may have an epoch below epoch.
 	hasRaisedEpoch bool
+	indexesChunks  bool
 	payloadCondition
 }
 
@@ -41,6 +42,7 @@ func newIndexedRecord(epoch uint64, record *wire.Record, location wal.Location) 
 	return indexedRecord{
 		lsn: record.LSN, checksum: record.Checksum, size: record.Size, exists: record.Exists, next: record.Next,
 		previousChecksum: record.PreviousChecksum, originEpoch: record.OriginEpoch, epoch: epoch, location: location,
+		indexesChunks: wire.GetRecordKind(record.Payload) == wire.RecordChunkIndex,
 	}
 }
 

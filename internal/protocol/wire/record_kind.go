@@ -12,7 +12,7 @@ const (
 	// RecordDeltas is followed by block deltas (package delta) in ascending
 	// block order. A chunk has this format too, with whole blocks of one shard.
 	RecordDeltas RecordKind = 1
-	// RecordChunkIndex is followed by the index of a large commit's chunks (package volume).
+	// RecordChunkIndex is followed by a ChunkIndex.
 	RecordChunkIndex RecordKind = 2
 	// RecordBulkLoadIntent is followed by the size to come, as a positive uvarint, and optionally by the owner's token.
 	RecordBulkLoadIntent RecordKind = 3

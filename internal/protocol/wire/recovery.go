@@ -38,7 +38,7 @@ type RecoveryReport struct {
 	AffectedGroups []placement.GroupIndex
 	// AbsentNodes can return only on empty directories.
 	AbsentNodes []placement.NodeID
-	// DamagedNames has the lock names of the databases that have lost a record or a shard, in ascending order.
+	// DamagedNames has the lock names of the databases that have lost a record, a chunk or a block, in ascending order.
 	DamagedNames []string
 }
 

@@ -23,8 +23,8 @@ type DiskSurvey struct {
 	IsLastPage bool
 	// AwaitsEarlierDisk says that release 0.2.1 has started on this directory when it was empty, and has not given up the previous one.
 	AwaitsEarlierDisk bool
-	// KnowsFormerHolders is false for a node of release 0.3.0, which neither reads nor serves MergeLogs.FormerHolders.
-	KnowsFormerHolders bool
+	// IsUpgraded is false for a node of release 0.3.0, which omits its chunks and knows no MergeLogs.FormerHolders.
+	IsUpgraded bool
 }
 
 // CodeFields implements codec.Value.
@@ -33,7 +33,7 @@ func (d *DiskSurvey) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &d.IsLastPage)
 	codec.CodeBool(c, &d.AwaitsEarlierDisk)
 	if c.HasVersion(version5) {
-		codec.CodeBool(c, &d.KnowsFormerHolders)
+		codec.CodeBool(c, &d.IsUpgraded)
 	}
 }
 
@@ -51,6 +51,8 @@ type GroupSurvey struct {
 	Logs      []LogSurvey
 	Shards    []ShardState
 	Hints     []HintRange
+	// DamagedShards are those of Shards with a block that the node cannot read.
+	DamagedShards []ShardState
 }
 
 // CodeFields implements codec.Value.
@@ -62,6 +64,9 @@ func (g *GroupSurvey) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &g.Logs)
 	codec.CodeValues(c, &g.Shards)
 	codec.CodeValues(c, &g.Hints)
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, &g.DamagedShards)
+	}
 }
 
 // LogSurvey is one node's part of the log of one name in one group.
@@ -69,12 +74,21 @@ type LogSurvey struct {
 	State LockState
 	// Ranges is LogSummary.Ranges.
 	Ranges []RecordRange
+	// Chunks are the intact ones on the node. IndexedChunks are those that its records need, on whichever member they are.
+	Chunks, IndexedChunks []ChunkID
+	// RequiredCheckpoint is the stored one, or the one that the commit of a bulk load implies.
+	RequiredCheckpoint Checkpoint
 }
 
 // CodeFields implements codec.Value.
 func (l *LogSurvey) CodeFields(c *codec.Codec) {
 	l.State.CodeFields(c)
 	codec.CodeValues(c, &l.Ranges)
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, &l.Chunks)
+		codec.CodeValues(c, &l.IndexedChunks)
+		l.RequiredCheckpoint.CodeFields(c)
+	}
 }
 
 func init() {
