@@ -15,7 +15,7 @@ finds every node with logs of an affected group, and the merge reads them all. T
 Shards needed no change: a former holder keeps them until three replicas have them, and offers them meanwhile.
 
 The first attempt still lost the commits, although it now reported the damage. The merge omitted each record that three *sources* held, and took the three former members for copies.
-It now omits nothing beside a source that is no member.
+A merge now omits nothing beside a source that is no member.
 
 Refusing the start of such a node was the other option. It would have stopped every node that returns after its replacement.
 

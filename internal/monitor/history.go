@@ -146,7 +146,7 @@ func (c *change) restoreMap(request *wire.RestoreMap) (*placement.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.StatusInvalid, err)
 	}
-	if restored.HasTimelines() && len(restored.History.Timelines) == 0 {
+	if restored.HasTimelines() && len(restored.History.Timelines) == 0 && restored.History.Signature == 0 {
 		return nil, fmt.Errorf("%w: the map has cluster version %d but no history, which the command of release 0.2.1 omits; run the `picket` of the servers' release",
 			wire.StatusInvalid, restored.Settings.ClusterVersion)
 	}

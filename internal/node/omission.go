@@ -27,8 +27,8 @@ func (c *logCopier) canOmitReplicated() bool {
 
 // omitReplicated removes from union the records that the node need not copy. Reading its headers has taken readDuration.
 func (c *logCopier) omitReplicated(ctx context.Context, database *logstore.Database, union *commitlog.Union, readDuration time.Duration) {
-	// Only the copies on members count.
-	if !c.canOmitReplicated() || len(c.formerSources) > 0 {
+	// A recovery also reads nodes that have left the group, whose copies do not count.
+	if !c.canOmitReplicated() || c.acceptsBlank && len(c.formerSources) > 0 {
 		return
 	}
 	if lastIndex := len(union.Entries) - 1; lastIndex >= 0 && !c.isCatchUp {
