@@ -69,13 +69,15 @@ int main(int argument_count, char **arguments) {
     } else if ((is_traced = strcmp(setup, "legacy") == 0)) {
         sqlite3_trace(connection, count_text, &traced_count);
     }
+    // After its first call of the patched engine, a file reads no block from the cache directly.
+    expect_result(connection, is_attached ? "PRAGMA other.picket_status" : "PRAGMA picket_status",
+                  SQLITE_OK);
     for (char *call = strtok(arguments[5], ";"); call != NULL; call = strtok(NULL, ";")) {
         char prefix = strchr("!-?", *call) != NULL ? *call++ : '\0';
         if (prefix == '?' && sqlite3_get_autocommit(connection)) {
             continue;
         }
         if (prefix == '!') {
-            expect_result(checker, "PRAGMA picket_drop_cache", SQLITE_OK);
             FILE *outage = fopen(outage_path, "w");
             fputs(strcmp(call, "READ") == 0 ? "reads" : "", outage);
             fclose(outage);

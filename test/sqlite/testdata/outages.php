@@ -43,7 +43,7 @@ try {
 }
 
 $database->exec('CREATE TABLE large AS SELECT 1 AS value UNION ALL SELECT zeroblob(20000)');
-$database->exec('PRAGMA shrink_memory; PRAGMA picket_drop_cache');
+$database->exec('PRAGMA shrink_memory');
 $rows = $database->query('SELECT value FROM large');
 fail_in_outage(fn () => $rows->fetchAll(), true);
 $rows = null;
