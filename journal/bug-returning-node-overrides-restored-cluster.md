@@ -76,6 +76,8 @@ That version also kept only eight starts, so eight more restarts hid the restore
 
 ## What remains
 
+Nothing since release 0.3.0, whose [recovery](recovery.md) and [history positions](history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
+
 The node is admitted as before in these cases:
 
 - The monitors and the restored nodes have restarted together four times before the snapshot and twelve times after the restore, and some node was absent throughout. A row has a fixed size, and any retained start can be the one that is needed.
