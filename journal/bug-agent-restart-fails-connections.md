@@ -12,5 +12,5 @@ Found by models that tested `share=host`, and that followed up on each other's l
 
 A reopen at the exclusive lock was rejected for the fourth: SQLite takes that lock at each close too, which would start an agent.
 
-A goroutine can change its thread, so a Go program that uses a second connection inside a transaction can still wait for the drain's 5 s, and lose that transaction.
+A transaction that waits for a connection in another thread still fails after the drain's 5 s, and a goroutine can change its thread. Letting all threads stay would keep a busy worker from ever draining. `TestDrainLetsATransactionWaitForAnotherThread` is the expected failure.
 An open that fails in an outage after its barrier can still end the lineage.

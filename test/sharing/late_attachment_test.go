@@ -1,12 +1,15 @@
 package sharing_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
 func TestPendingCommitReachesNoLateAttachment(t *testing.T) {
@@ -32,7 +35,7 @@ func TestPendingCommitReachesNoLateAttachment(t *testing.T) {
 				proxy.Hold(isOrdersRecord)
 			}
 			waitForCommit := startStatements(writer, insertItem(2+index))
-			proxies[0].WaitUntilHeld(t, isOrdersRecord)
+			waitForHeldRequest(t, proxies)
 			copier.MustExecute("BEGIN IMMEDIATE", "ATTACH '"+uris[index]+"' AS other")
 			waitForCopy := startStatements(copier, "INSERT INTO other.copy SELECT id FROM item", "COMMIT")
 			// A copy that did not wait would be stored before this process has started.
@@ -48,4 +51,32 @@ func TestPendingCommitReachesNoLateAttachment(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestLateLocalAttachmentWaitsForAValueThatTheProgramHasRead(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	host, attach := cluster.NewHost(), "ATTACH 'file:"+t.TempDir()+"/copy?vfs=unix' AS other"
+	proxies := startProxies(cluster, host)
+	writer, copier := host.StartClient(harness.Extension, "orders?share=host&group_commit=1"), host.StartClient(harness.Extension, "orders?share=host&group_commit=1")
+	observer := host.StartClient(harness.Extension, "observer?share=host")
+	observer.MustExecute(attach, "PRAGMA other.journal_mode=WAL", "CREATE TABLE other.copy(id)")
+	writer.MustExecute("PRAGMA journal_mode=WAL", "CREATE TABLE item(id)")
+	copier.MustExecute(waitForLocks, selectItems)
+	for _, proxy := range proxies {
+		proxy.Hold(hasRecords)
+	}
+	waitForCommit := startStatements(writer, insertItem(1))
+	waitForHeldRequest(t, proxies)
+	waitForCopy := startStatements(copier, attach, "INSERT INTO other.copy VALUES ("+copier.MustExecute("BEGIN IMMEDIATE", selectItems)+")", "COMMIT")
+	// The held commit fails after its timeout, so a copy that waited for it would never be stored.
+	_, err := waitForCommit()
+	require.Error(t, err)
+	_, err = waitForCopy()
+	require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err), err)
+	var violation error
+	if observer.MustExecute("SELECT count(*) FROM other.copy") != "0" {
+		violation = errors.New("the local file has a value of a failed commit")
+	}
+	knownbug.ExpectFailure(t, "a local file that is attached late can store a pending value", violation)
 }

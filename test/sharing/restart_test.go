@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -26,6 +26,17 @@ func TestDrainLetsATransactionUseFurtherDatabases(t *testing.T) {
 	runInJournalModes(t, func(t *testing.T, _ *harness.Cluster, host *harness.Host) {
 		runScript(t, host, "drain.py")
 	})
+}
+
+func TestDrainLetsATransactionWaitForAnotherThread(t *testing.T) {
+	t.Parallel()
+	host := harness.StartCluster(t).NewHost()
+	host.StartClient(harness.Extension, "orders?share=host").MustExecute("CREATE TABLE item(id INTEGER PRIMARY KEY)", insertItem(1))
+	output, err := host.NewCommand(harness.RequirePython(t), harness.GetRootDirectory()+"/test/sharing/testdata/drain.py", harness.BuildExtension(t), "thread").CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), "disk I/O error")
+	}
+	knownbug.ExpectFailure(t, "the agent's drain fails a transaction that waits for another thread", err)
 }
 
 func TestConnectionWaitsForAnAgentWhoseDirectoryIsDeleted(t *testing.T) {
@@ -60,9 +71,7 @@ func TestKilledOpenLeavesOtherConnectionsUsable(t *testing.T) {
 		}
 		killed := host.StartClient(harness.Extension, "orders?share=host")
 		startStatements(killed, selectItems)
-		waitForFlag(t, "a fence", func() bool {
-			return slices.ContainsFunc(proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 })
-		})
+		waitForHeldRequest(t, proxies)
 		killed.Kill()
 		expectError(t, host.StartClient(harness.Extension, "missing?share=host&mode=rw"), sqlclient.CodeCantOpen, "", selectItems)
 		for _, proxy := range proxies {
@@ -180,7 +189,7 @@ func TestRefusedReopenLeavesPendingCommitsIntact(t *testing.T) {
 		proxy.Hold(hasRecords)
 	}
 	waitForCommit := startStatements(writer, "INSERT INTO item VALUES (1, zeroblob(60000))")
-	proxies[0].WaitUntilHeld(t, hasRecords)
+	waitForHeldRequest(t, proxies)
 	waitForFailure(t, old)
 	for _, proxy := range proxies {
 		proxy.Release(t.Context())

@@ -2,6 +2,7 @@ package sharing_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,13 @@ func waitForFlag(t *testing.T, description string, isSet func() bool) {
 			return fmt.Errorf("expected %s", description)
 		}
 		return nil
+	})
+}
+
+func waitForHeldRequest(t *testing.T, proxies []*harness.MessageProxy) {
+	t.Helper()
+	waitForFlag(t, "a held request", func() bool {
+		return slices.ContainsFunc(proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 })
 	})
 }
 
@@ -97,7 +105,7 @@ func TestTransactionsAndOpensWaitForAKilledWorkersCommit(t *testing.T) {
 					proxy.Hold(hasRecords)
 				}
 				startStatements(killed, insertItem(2))
-				proxies[0].WaitUntilHeld(t, hasRecords)
+				waitForHeldRequest(t, proxies)
 				killed.Kill()
 				var reads []func() (string, error)
 				for _, reader := range readers {

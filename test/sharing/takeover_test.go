@@ -5,7 +5,11 @@ import (
 	"testing"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
+
+// ignoreLeaseFailures keeps an owner from learning of a takeover by itself, as in the moment after its pause.
+var ignoreLeaseFailures = harness.Patch{Path: enginePath + "database.go", Function: "notifyLeaseFailure", Statement: "if true { return }"}
 
 // takeFromPausedOwner adds item 2.
 func takeFromPausedOwner(cluster *harness.Cluster, owner *harness.Client) {
@@ -27,10 +31,9 @@ func TestIdleConnectionLearnsOfATakeover(t *testing.T) {
 	})
 }
 
-// The patch keeps the owner from learning of the takeover by itself, as in the moment after its pause.
 func TestWriteWithoutChangesNeedsTheLease(t *testing.T) {
 	t.Parallel()
-	extensionPath := harness.BuildPatchedExtension(t, harness.Patch{Path: enginePath + "database.go", Function: "notifyLeaseFailure", Statement: "if true { return }"})
+	extensionPath := harness.BuildPatchedExtension(t, ignoreLeaseFailures)
 	cluster := harness.StartCluster(t, "--lease", "2s")
 	scriptPath := harness.GetRootDirectory() + "/test/sharing/testdata/unchanged_writes.py"
 	harness.MustRunCommand(t, cluster.NewCommand(harness.RequirePython(t), scriptPath, extensionPath))
@@ -45,4 +48,18 @@ func TestReacquisitionAfterAMoveOfSchemaPages(t *testing.T) {
 	job.MustExecute(insertItem(1))
 	job.MustClose()
 	pooled.ExpectOutput(selectItems, "1")
+}
+
+func TestCloseAfterATakeoverCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage, ignoreLeaseFailures)
+	cluster := harness.StartCluster(t, "--lease", "2s")
+	creator := cluster.StartClient(harness.Driver, "orders")
+	creator.MustExecute("CREATE TABLE item(id)")
+	creator.MustClose()
+	owner := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: "orders?takeover=1", ProgramPath: programPath})
+	owner.MustExecute(selectItems)
+	takeFromPausedOwner(cluster, owner)
+	_ = owner.Close() // It may report the takeover.
+	expectError(t, owner, sqlclient.CodeBusy, "", selectItems)
 }

@@ -155,6 +155,10 @@ func (d *Database) closeVolume() (err error) {
 		if d.openError != nil {
 			return
 		}
+		// After a pause, the close can precede the renewal that would learn of another owner.
+		if d.handover.usesTakeover.Load() && errors.Is(d.GetFailure(), errClosed) && errors.Is(d.volume.CheckLease(), quorum.ErrTakenOver) {
+			d.recordLoss()
+		}
 		d.volume.CancelDelayedWrites()
 		d.commitMutex.Lock()
 		defer d.commitMutex.Unlock()

@@ -11,7 +11,7 @@ import (
 //
 //  1. The volume has the content of the head, except during a commit, from an unknown outcome to its settlement, and for pending commits.
 //  2. Before a commit changes a block of the volume, it raises the number of the block's class and saves the block's version.
-//     The only connection in WAL mode saves none, and no other one can open the WAL until its commit has ended.
+//     The only connection in WAL mode saves none, and no other one can open the WAL from the sending of its record to the end of its commit.
 //  3. A commit becomes the head only when it is durable, or else is pending; see group_pipeline.go.
 //  4. A version is dropped only if no snapshot needs it that is claimed, or can still be claimed.
 

@@ -60,17 +60,28 @@ func (h *walHandle) commitSerially(size int64) error {
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
 	// A sole connection saves no versions. Otherwise its VACUUM would download and spill the whole database.
-	d.connections.unversionedCommitMutex.Lock()
-	savesVersions := d.countWALConnections() > 1
-	if savesVersions {
+	// Another one can open the WAL until the record is ready, which takes long at a write rate.
+	commitNumber, savesVersions, excludesOpens := h.state.Snapshot.CommitNumber+1, d.countWALConnections() > 1, false
+	defer func() {
+		if excludesOpens {
+			d.connections.unversionedCommitMutex.Unlock()
+		}
+	}()
+	prepareRecord := func() error {
+		if savesVersions {
+			return nil
+		}
+		d.connections.unversionedCommitMutex.Lock()
+		if excludesOpens = d.countWALConnections() == 1; excludesOpens {
+			return nil
+		}
 		d.connections.unversionedCommitMutex.Unlock()
-	} else {
-		defer d.connections.unversionedCommitMutex.Unlock()
+		savesVersions = true
+		return h.prepareChanges(commitNumber, size, true)
 	}
-	commitNumber := h.state.Snapshot.CommitNumber + 1
 	err := h.prepareChanges(commitNumber, size, savesVersions)
 	if err == nil {
-		err = h.storeFrames(size)
+		err = h.storeFrames(size, prepareRecord)
 	}
 	if err != nil {
 		d.versions.DropFailedCommit(commitNumber)
@@ -103,7 +114,7 @@ func (h *walHandle) prepareChanges(commitNumber uint64, size int64, savesVersion
 }
 
 // storeFrames commits the frames to the volume.
-func (h *walHandle) storeFrames(size int64) (err error) {
+func (h *walHandle) storeFrames(size int64, prepareRecord func() error) (err error) {
 	transaction := h.stream
 	if transaction == nil {
 		transaction = h.database.volume.Begin()
@@ -116,6 +127,7 @@ func (h *walHandle) storeFrames(size int64) (err error) {
 		transaction.Rollback()
 		return err
 	}
+	transaction.SetPreparation(prepareRecord)
 	return h.file.commitLocked(transaction)
 }
 

@@ -213,7 +213,9 @@ static int finish_commit(picket_file *file) {
 }
 
 // Handles the last call before SQLite reports a commit.
-int picket_confirm_commit(picket_file *file) { return verify_commit(file, finish_commit(file)); }
+int picket_confirm_commit(picket_file *file) {
+    return picket_is_forked(file->vfs) ? ABI_IOERR : verify_commit(file, finish_commit(file));
+}
 
 // Precedes the release of the lock that excludes other writers, which stores a deferred WAL commit.
 // A second phase makes the same calls as a rollback until then, but raises the data version.

@@ -23,7 +23,11 @@ type Transaction struct {
 	caller              *coroutine.Coroutine
 	// callerContext is nil unless SetContext has been called.
 	callerContext context.Context
+	prepareRecord func() error
 }
+
+// SetPreparation precedes Commit, which calls prepare after the uploads and the wait for the write rate. Until prepare has succeeded, the volume is unchanged.
+func (t *Transaction) SetPreparation(prepare func() error) { t.prepareRecord = prepare }
 
 // SetContext precedes Commit. The end of ctx fails a commit that waits for the write rate or uploads chunks, with nothing stored.
 func (t *Transaction) SetContext(ctx context.Context) { t.callerContext = ctx }
@@ -218,6 +222,11 @@ func (t *Transaction) storePayload(payload []byte, isInline bool) (err error) {
 	}
 	if err := c.session.DelayWrite(ctx, len(payload)); err != nil {
 		return err
+	}
+	if t.prepareRecord != nil {
+		if err := t.prepareRecord(); err != nil {
+			return err
+		}
 	}
 	return c.appendRecord(quorum.Commit{Size: uint64(t.size), Exists: true, Payload: payload, Coroutine: t.caller})
 }

@@ -1,6 +1,6 @@
 """Uses an attached database, another connection and a new one, within a transaction that the agent is draining.
 
-Usage: drain.py EXTENSION_PATH
+Usage: drain.py EXTENSION_PATH [thread]
 """
 
 import os
@@ -8,6 +8,7 @@ import signal
 import socket
 import sqlite3
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -37,6 +38,10 @@ while is_listening():
 for _ in range(20):  # The agent marks the sessions right after it has closed its socket.
     for reader in other, open_connection("prices"):
         assert reader.execute("SELECT id FROM price").fetchall() == [(2,)]
+if sys.argv[2:] == ["thread"]:
+    thread = threading.Thread(target=lambda: open_connection("prices").execute("SELECT id FROM price").fetchall())
+    thread.start()
+    thread.join()
 connection.execute("INSERT INTO item SELECT id FROM attached.price")
 connection.execute("COMMIT")
 assert connection.execute("SELECT id FROM item").fetchall() == [(1,), (2,), (3,)]
