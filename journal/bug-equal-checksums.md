@@ -43,9 +43,12 @@ Each chunk has one, and so does an owner's first record with deltas, on whose ch
 - A backup series gets a base after the last point of release 0.3.0. The earlier points stay as they are, and release 0.3.0 cannot read the new ones.
 - `picket db compare` finds replicas that differ. Nothing can find a block that is wrong on all three.
 
+On a cluster of release 0.3.0, one disk replacement left one wrong replica, and the backup lacked the transfer. After a rolling upgrade, `db compare` listed and repaired that block, and the next `backup create` had the transfer.
+
 ## Cost
 
 Each block pass of a backup makes the nodes read one copy of the database, instead of 0.4% of it. Indexes grow from 0.2% to 0.8% of the data.
+An increment of two blocks in 244 MiB took 0.43 to 0.75 s instead of 0.07 to 0.21 s, in three runs each on a loaded machine with five local nodes.
 A rebuild of a snapshot or clone reads it on both nodes. A reader's revalidation makes a replica read the cached blocks, and no longer covers those that the log changes.
 A large commit computes a SHA-256 of each chunk for the upload and for the checkpoint.
 
