@@ -146,3 +146,17 @@ func TestWriteRateDelaysOnlyItsDatabase(t *testing.T) {
 		s.requireSuccess("commit whose limit is removed", wait())
 	})
 }
+
+func TestRegressionLimitDuringBulkLoadRefusesCommit(t *testing.T) {
+	t.Parallel()
+	runScenario(t, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		load, err := owner.volume.StageBulkLoad(s.ctx, bytes.NewReader(make([]byte, 2*blockSize)), 2*blockSize)
+		s.requireSuccess("bulk load before the limit", err)
+		s.setLimit(memberLetters, placement.Limit{MaxSize: blockSize})
+		s.requireError("commit of the bulk load", load.Commit(), wire.StatusSizeLimit)
+		owner.requireCommit(0, "within the limit")
+		s.requireSuccess("close", owner.closeSession())
+		s.verifyOn(memberLetters, owner)
+	})
+}

@@ -12,7 +12,7 @@ func FindGrowth(request *wire.GuardedRecord, preceding wire.Position, declaresGr
 	switch kind := wire.GetRecordKind(record.Payload); {
 	case kind == wire.RecordBulkLoadIntent:
 		return wire.DecodeBulkLoadIntent(record.Payload)
-	case kind != wire.RecordDeltas && kind != wire.RecordChunkIndex:
+	case kind != wire.RecordDeltas && kind != wire.RecordChunkIndex && kind != wire.RecordBulkLoadCommit:
 		return 0
 	}
 	// A standby lacks the predecessor. Without the declaration it uses an older size, or a settlement would find each refused record there.
