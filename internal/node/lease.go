@@ -162,7 +162,29 @@ func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.Rene
 			result.HandoverIndexes = append(result.HandoverIndexes, uint32(index))
 		}
 	}
+	for index, claim := range slices.Concat(request.Claims, request.MovedLogs) {
+		if index < len(request.CommittedLSNs) && authorizeName(peer, claim.Name) == nil {
+			if last := n.findLastPosition(&claim); last.LSN > request.CommittedLSNs[index] {
+				result.LogEnds = append(result.LogEnds, wire.LogEnd{Index: uint32(index), Last: last})
+			}
+		}
+	}
 	return result
+}
+
+// findLastPosition returns the end of the log if the node votes and has accepted that record under the epoch of claim, or else zero.
+func (n *Node) findLastPosition(claim *wire.Claim) wire.Position {
+	v, err := n.lockVoter(&claim.Route)
+	if err != nil {
+		return wire.Position{}
+	}
+	defer v.mutex.Unlock()
+	if database := n.locks.GetDatabase(v.name, v.groupIndex); database != nil {
+		if state := database.GetLockState(); state.LastEpoch == claim.Epoch {
+			return state.Last
+		}
+	}
+	return wire.Position{}
 }
 
 func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, mayAdopt bool) (checkpointLSN uint64, hasHandoverRequest bool, err error) {

@@ -10,6 +10,16 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// sendAsClone sends a request with the epoch and the token of owner to all members of the group at offset.
+func (s *moveScenario) sendAsClone(offset uint32, owner wire.Claim, buildRequest func(wire.Guard) wire.Message) {
+	_, replies := s.queryMembers(s.model.name, s.getLogGroup(offset), func(route wire.Route, node placement.NodeID) wire.Message {
+		route.Reading = wire.NodeTime{BootID: s.getNode(node).getReport().BootID, Time: s.getNode(node).getProcess().clock.readTime()}
+		claim := wire.Claim{Route: route, Epoch: owner.Epoch, Token: owner.Token}
+		return buildRequest(wire.Guard{Claim: claim, Deadline: wire.NodeTime{BootID: route.Reading.BootID, Time: math.MaxInt64}})
+	})
+	s.requireSuccess("request of the clone", replies.AwaitSuccesses(s.ctx, len(memberLetters)))
+}
+
 // A clone has the owner's epoch and token. It moves the log home and stores a checkpoint, and the first group forgets the log.
 func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
@@ -18,24 +28,39 @@ func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
 		time.Sleep(checkpointDelay)
 		stored := checkpointRequest.Load()
 		s.requireEqual("LSN of the checkpoint", stored.Checkpoint.LSN, stale.volume.GetStatus().LSN)
-		sendAsClone := func(offset uint32, buildRequest func(wire.Guard) wire.Message) {
-			_, replies := s.queryMembers(s.model.name, s.getLogGroup(offset), func(route wire.Route, node placement.NodeID) wire.Message {
-				route.Reading = wire.NodeTime{BootID: s.getNode(node).getReport().BootID, Time: s.getNode(node).getProcess().clock.readTime()}
-				claim := wire.Claim{Route: route, Epoch: stored.Epoch, Token: stored.Token}
-				return buildRequest(wire.Guard{Claim: claim, Deadline: wire.NodeTime{BootID: route.Reading.BootID, Time: math.MaxInt64}})
-			})
-			s.requireSuccess("request of the clone", replies.AwaitSuccesses(s.ctx, len(memberLetters)))
-		}
 		previous := stored.Checkpoint.Position
 		move := wire.Record{Position: wire.Position{LSN: previous.LSN + 1, Size: previous.Size, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: stored.Epoch}
 		move.Checksum = move.ComputeChecksum()
-		sendAsClone(firstOffset, func(guard wire.Guard) wire.Message {
+		s.sendAsClone(firstOffset, stored.Claim, func(guard wire.Guard) wire.Message {
 			return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: move}}}
 		})
-		sendAsClone(homeOffset, func(guard wire.Guard) wire.Message {
+		s.sendAsClone(homeOffset, stored.Claim, func(guard wire.Guard) wire.Message {
 			return &wire.SetCheckpoint{Guard: guard, Checkpoint: wire.Checkpoint{Position: move.Position, ShardVersions: stored.Checkpoint.ShardVersions}}
 		})
 		s.requireSuccess("forget the log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset), false) }))
 		s.requireError("commit of the stale clone", stale.fillBlocks(1, 1, 's'), quorum.ErrFailed)
 	})
+}
+
+// A clone of an idle owner commits, and stops before its checkpoint.
+func TestRegressionRecordOfCloneEndsReads(t *testing.T) {
+	for _, offset := range []uint32{homeOffset, firstOffset} {
+		runMoveScenario(t, func(s *moveScenario) {
+			appendRequest := captureRequest[wire.Append](s.scenario)
+			idle := s.openOn(memberLetters)
+			s.commitMove(idle, offset)
+			own := appendRequest.Load().Records[0]
+			time.Sleep(checkpointDelay)
+			s.requireSuccess("lease before the clone's commit", idle.checkLease())
+
+			record := wire.Record{Position: own.Record.Position, PreviousChecksum: own.Record.Checksum, OriginEpoch: own.Epoch}
+			record.LSN++
+			record.Checksum = record.ComputeChecksum()
+			s.sendAsClone(offset, own.Claim, func(guard wire.Guard) wire.Message {
+				return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: record}}}
+			})
+			time.Sleep(s.Lease / 2)
+			s.requireError("lease after the clone's commit", idle.checkLease(), quorum.ErrFailed)
+		})
+	}
 }

@@ -106,6 +106,9 @@ type renewalBatch struct {
 	node     placement.NodeID
 	request  wire.Renew
 	renewals []*renewal
+	// movedLeases and movedLSNs have one element for each of request.MovedLogs.
+	movedLeases []*Lease
+	movedLSNs   []uint64
 }
 
 func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool) {
@@ -155,7 +158,15 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 		}
 		addBatches(group)
 		committed, _ := lease.log.GetPositions()
-		addBatches(view.GetLogGroup(cluster.LogAddress{Name: lease.Name, Group: committed.Next}))
+		logAddress := cluster.LogAddress{Name: lease.Name, Group: committed.Next}
+		if logGroup := view.GetLogGroup(logAddress); committed.Next != placement.HomeGroup {
+			addBatches(logGroup)
+			for _, member := range logGroup.Members {
+				batch := batches[member.Node]
+				batch.request.MovedLogs = append(batch.request.MovedLogs, lease.BuildClaim(logAddress.GetRoute(logGroup, member), attempt.epoch))
+				batch.movedLeases, batch.movedLSNs = append(batch.movedLeases, lease), append(batch.movedLSNs, committed.LSN)
+			}
+		}
 		for _, member := range group.Members {
 			batch := batches[member.Node]
 			claim := lease.BuildClaim(cluster.GetHomeAddress(lease.Name).GetRoute(group, member), attempt.epoch)
@@ -163,12 +174,14 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 				batch.request.UnverifiedIndexes = append(batch.request.UnverifiedIndexes, uint32(len(batch.renewals)))
 			}
 			batch.request.Claims, batch.renewals = append(batch.request.Claims, claim), append(batch.renewals, attempt)
+			batch.request.CommittedLSNs = append(batch.request.CommittedLSNs, committed.LSN)
 		}
 	}
 	term := StartTerm(m.client)
 	processes := term.listProcesses()
 	for _, node := range slices.Sorted(maps.Keys(batches)) {
 		batch := batches[node]
+		batch.request.CommittedLSNs = append(batch.request.CommittedLSNs, batch.movedLSNs...)
 		m.client.SendRequest(view, node, class, &batch.request, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
 				batch.countRestarts(reply.Clock.BootID, term)
@@ -199,6 +212,13 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, term Term, processes *proc
 	if err != nil || len(result.Statuses) != len(b.renewals) || len(result.CheckpointLSNs) != len(b.renewals) {
 		return
 	}
+	for _, end := range result.LogEnds {
+		if index := int(end.Index); index < len(b.renewals) {
+			b.renewals[index].lease.checkNoCloneRecord(end.Last)
+		} else if index -= len(b.renewals); index < len(b.movedLeases) {
+			b.movedLeases[index].checkNoCloneRecord(end.Last)
+		}
+	}
 	for index, attempt := range b.renewals {
 		attempt.lease.checkNoCloneCheckpoint(result.CheckpointLSNs[index])
 		if _, isListed := slices.BinarySearch(result.HandoverIndexes, uint32(index)); isListed {
@@ -218,6 +238,13 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, term Term, processes *proc
 			}
 			attempt.lease.startReacquisition()
 		}
+	}
+}
+
+// checkNoCloneRecord fails the lease if last, which a member has accepted under the owner's epoch, is a record that the owner has not sent.
+func (l *Lease) checkNoCloneRecord(last wire.Position) {
+	if l.state.Load().knowsLogEnd && l.log.IsForeign(last) {
+		l.setFailure(fmt.Errorf("a clone of this process has written LSN %d", last.LSN))
 	}
 }
 

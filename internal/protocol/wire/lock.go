@@ -207,6 +207,10 @@ type Renew struct {
 	BootID uint64
 	// UnverifiedIndexes lists, in ascending order, the claims that this process must not adopt either.
 	UnverifiedIndexes []uint32
+	// MovedLogs names the logs whose next record the receiver stores outside their home group. It renews nothing.
+	MovedLogs []Claim
+	// CommittedLSNs has the owner's last commit for each of Claims, and then for each of MovedLogs.
+	CommittedLSNs []uint64
 }
 
 // CodeFields implements codec.Value.
@@ -214,6 +218,10 @@ func (r *Renew) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &r.Claims)
 	codec.CodeFixed64(c, &r.BootID)
 	codec.CodeSlice(c, &r.UnverifiedIndexes, codec.CodeInteger)
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, &r.MovedLogs)
+		codec.CodeSlice(c, &r.CommittedLSNs, codec.CodeInteger)
+	}
 }
 
 // GetType implements Message.
@@ -226,6 +234,20 @@ type RenewResult struct {
 	CheckpointLSNs []uint64
 	// HandoverIndexes lists the claims whose owner is asked for a Handover.
 	HandoverIndexes []uint32
+	// LogEnds lists the logs that continue beyond their element of Renew.CommittedLSNs, under the owner's epoch.
+	LogEnds []LogEnd
+}
+
+// LogEnd is the last position of the member's log for the element of Renew.CommittedLSNs at Index.
+type LogEnd struct {
+	Index uint32
+	Last  Position
+}
+
+// CodeFields implements codec.Value.
+func (e *LogEnd) CodeFields(c *codec.Codec) {
+	codec.CodeInteger(c, &e.Index)
+	e.Last.CodeFields(c)
 }
 
 // CodeFields implements codec.Value.
@@ -233,6 +255,9 @@ func (r *RenewResult) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &r.Statuses, codec.CodeInteger)
 	codec.CodeSlice(c, &r.CheckpointLSNs, codec.CodeInteger)
 	codec.CodeSlice(c, &r.HandoverIndexes, codec.CodeInteger)
+	if c.HasVersion(version5) {
+		codec.CodeValues(c, &r.LogEnds)
+	}
 }
 
 // GetType implements Message.
