@@ -12,6 +12,11 @@ import (
 // storeRivalRecord commits a record on A, B and C. A clone of the owner's memory, which has its epoch and its token, stores another for that LSN on D and E.
 func (s *scenario) storeRivalRecord() (owner *session, unblockCheckpoints func()) {
 	unblockCheckpoints = s.blockCheckpoints()
+	return s.storeRivalPayload(nil, true), unblockCheckpoints
+}
+
+// storeRivalPayload is storeRivalRecord for a rival with payload. The caller blocks the checkpoints.
+func (s *scenario) storeRivalPayload(payload []byte, killsOwner bool) (owner *session) {
 	owner = s.openOn(memberLetters)
 	var requests sync.Map
 	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
@@ -25,7 +30,9 @@ func (s *scenario) storeRivalRecord() (owner *session, unblockCheckpoints func()
 	unblock()
 	unblock = s.blockMessages(selectTypes("DE", &wire.Append{}))
 	owner.requireCommit(1, "on ABC")
-	owner.client.killProcess()
+	if killsOwner {
+		owner.client.killProcess()
+	}
 	unblock()
 
 	getRequest := func(letter rune) wire.GuardedRecord {
@@ -33,7 +40,7 @@ func (s *scenario) storeRivalRecord() (owner *session, unblockCheckpoints func()
 		return request.(*wire.Append).Records[0]
 	}
 	rival := getRequest('C').Record
-	rival.Payload = nil
+	rival.Payload = payload
 	rival.Checksum = rival.ComputeChecksum()
 	for _, letter := range "CDE" {
 		request := getRequest(letter)
@@ -41,7 +48,7 @@ func (s *scenario) storeRivalRecord() (owner *session, unblockCheckpoints func()
 		err := s.callMember(letter, &wire.Append{Records: []wire.GuardedRecord{request}})
 		s.requireEqual("acceptance of the clone's record by "+string(letter), err == nil, letter != 'C')
 	}
-	return owner, unblockCheckpoints
+	return owner
 }
 
 func TestRegressionClonedOwnerCannotReplaceRecord(t *testing.T) {

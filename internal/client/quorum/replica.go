@@ -11,18 +11,22 @@ import (
 )
 
 // ReadReplica returns a page of the replica on node. It needs an admin certificate.
-func (c *Client) ReadReplica(ctx context.Context, node placement.NodeID, request *wire.ReadChanges) (page *wire.ChangePage, err error) {
+func (c *Client) ReadReplica(ctx context.Context, node placement.NodeID, request *wire.ReadChanges) (*wire.ChangePage, error) {
+	return fetchFromNode[*wire.ChangePage](ctx, c, node, request)
+}
+
+func fetchFromNode[T wire.Message](ctx context.Context, c *Client, node placement.NodeID, request wire.Message) (body T, err error) {
 	err = c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		collector := fanout.NewCollector(1)
-		collector.Check = fanout.RequireBody[*wire.ChangePage]
+		collector.Check = fanout.RequireBody[T]
 		c.cluster.SendRequest(view, node, transport.ClassBulk, request, collector.AddRequest(node))
 		if err := collector.AwaitSuccesses(ctx, 1); err != nil {
 			return err
 		}
-		page = collector.Successes[0].Reply.Body.(*wire.ChangePage)
+		body = collector.Successes[0].Reply.Body.(T)
 		return nil
 	})
-	return page, err
+	return body, err
 }
 
 // RejectBlock makes the replicas on nodes copy a block of the shards called name from a peer.
