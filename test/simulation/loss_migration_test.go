@@ -128,3 +128,25 @@ func TestRetiredNodeOfEarlierReleaseStaysOut(t *testing.T) {
 		s.requireRefusedStarts(retired)
 	})
 }
+
+// The opener has a map from before the search, and so do the members that grant its lease.
+func TestOpenWaitsForTheSearchOfAnEarlierLoss(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		unblock := s.blockMessages(selectTypes("", &wire.SurveyDisk{}))
+		s.storeLegacyLoss(false)
+		time.Sleep(2 * s.Lease)
+		process := s.startOperator()
+		defer process.Close()
+		waitForOpen := startOperation(func() error {
+			owner, err := process.volumes.Open(s.ctx, s.model.name, quorum.OpenOptions{})
+			if err == nil {
+				err = owner.Close(s.ctx)
+			}
+			return err
+		})
+		time.Sleep(time.Second)
+		unblock()
+		s.requireSuccess("open", waitForOpen())
+	})
+}

@@ -118,6 +118,9 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			session.lease.Close()
 			session.lease.ReleaseGrants(ctx)
 			hasSeenCorruption = hasSeenCorruption || commitlog.IsBadCopy(err)
+			if unsearched, isUnsearched := errors.AsType[*unsearchedError](err); isUnsearched && c.waitForSearch(ctx, unsearched) {
+				continue
+			}
 			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) {
 				return nil, nil, err
 			}
