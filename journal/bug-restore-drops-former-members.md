@@ -17,6 +17,9 @@ Shards needed no change: a former holder keeps them until three replicas have th
 The first attempt still lost the commits, although it now reported the damage. The merge omitted each record that three *sources* held, and took the three former members for copies.
 A merge now omits nothing beside a source that is no member.
 
+A model that tested the fix then found that it revived deleted databases: a node that had been down and drained before the deletion still had their logs, and with three disks lost, too few members
+were left to prove the purge. A name that only former members have, and that any member's floors deny, is now left out of the merge and listed as damaged. One denial cannot prove a purge, so it is not dropped silently.
+
 Refusing the start of such a node was the other option. It would have stopped every node that returns after its replacement.
 
 ## Cost
@@ -24,6 +27,6 @@ Refusing the start of such a node was the other option. It would have stopped ev
 A returning former member sends one request to each member of each group that it has left, and keeps those logs while that group has no majority. `MergeLogs` and `DiskSurvey` gain a field in
 `picket/5`. A recovery is refused while a running node has release 0.3.0.
 
-## Test
+## Tests
 
-`TestRestoredFormerMembersKeepTheirCommits`.
+`TestRestoredFormerMembersKeepTheirCommits` and `TestFormerMemberRevivesNoPurgedDatabase`.

@@ -15,6 +15,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // fullAntiEntropyPeriod is the number of passes in which even a group without a known
@@ -73,7 +74,7 @@ func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.Grou
 		return nil, err
 	}
 	// A voter lists the database too if it is not purged.
-	c.excludePurgedStates(func(state *wire.LockState) bool {
+	c.excludePurgedStates(func(_ transport.Endpoint, state *wire.LockState) bool {
 		return n.getStoredState(index, state.Name).DeniesRank(state.GetRank())
 	})
 	states, _ := commitlog.MergeLockLists(c.lists)

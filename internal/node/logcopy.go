@@ -92,7 +92,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 }
 
 // excludePurgedStates ignores the home states for which isPurged is true. Only a member that does not vote can have any.
-func (c *logCopier) excludePurgedStates(isPurged func(*wire.LockState) bool) {
+func (c *logCopier) excludePurgedStates(isPurged func(source transport.Endpoint, state *wire.LockState) bool) {
 	c.lists, c.purgedSources = slices.Clone(c.lists), map[string][]transport.Endpoint{}
 	for index, list := range c.lists {
 		if list.IsVoter {
@@ -100,7 +100,7 @@ func (c *logCopier) excludePurgedStates(isPurged func(*wire.LockState) bool) {
 		}
 		c.lists[index] = new(*list)
 		c.lists[index].Locks = slices.DeleteFunc(slices.Clone(list.Locks), func(state wire.LockState) bool {
-			isExcluded := c.isHome(state.Name) && isPurged(&state)
+			isExcluded := c.isHome(state.Name) && isPurged(c.sources[index], &state)
 			if isExcluded {
 				c.purgedSources[state.Name] = append(c.purgedSources[state.Name], c.sources[index])
 			}

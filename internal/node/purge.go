@@ -7,6 +7,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -129,6 +130,17 @@ func (n *Node) dropLockObject(index placement.GroupIndex, name string, isDue fun
 	})
 }
 
+func isLogHolder(row *placement.Group, source transport.Endpoint) bool {
+	return slices.ContainsFunc(row.ListLogHolders(), func(node placement.NodeID) bool { return source.ServerName == transport.GetNodeName(node) })
+}
+
+func findStates(lists []*wire.LockList, name string) (states []wire.LockState) {
+	for _, list := range lists {
+		states = append(states, list.FindState(name))
+	}
+	return states
+}
+
 // excludePurged keeps an old disk from reviving a purged database in a catch-up. It drops the node's own states of such databases, and ignores those of the sources.
 func (c *logCopier) excludePurged(layout placement.Layout, row *placement.Group) error {
 	own, evidence := c.node.listHomeLocks(layout, row.Index), slices.Clone(c.lists)
@@ -136,7 +148,15 @@ func (c *logCopier) excludePurged(layout placement.Layout, row *placement.Group)
 		evidence = append(evidence, own)
 	}
 	isPurged := func(state *wire.LockState) bool { return catchup.IsPurged(row, evidence, state) }
-	c.excludePurgedStates(isPurged)
+	holderLists := []*wire.LockList{own}
+	for index, list := range c.lists {
+		if isLogHolder(row, c.sources[index]) {
+			holderLists = append(holderLists, list)
+		}
+	}
+	c.excludePurgedStates(func(source transport.Endpoint, state *wire.LockState) bool {
+		return isPurged(state) || !isLogHolder(row, source) && commitlog.MayBePurged(state, findStates(holderLists, state.Name))
+	})
 	for _, state := range own.Locks {
 		if !isPurged(&state) {
 			continue

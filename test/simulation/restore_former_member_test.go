@@ -86,3 +86,33 @@ func TestStatusCallsNoEmptyDiskOld(t *testing.T) {
 		s.databases = nil
 	})
 }
+
+// A has been down since before the delete. Of the members that have purged the name, only D and E keep their disks.
+func TestFormerMemberRevivesNoPurgedDatabase(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) {
+		useFastPurges(changed)
+		changed.NodeCount = len(memberLetters) + 1
+	}, func(s *scenario) {
+		s.createSecrets()
+		former := s.getMember('A')
+		former.cutPower()
+		s.drainMember('A')
+		s.deleteOn(memberLetters)
+		time.Sleep(10 * time.Minute)
+		var lostHosts []*nodeHost
+		request := &wire.Recover{IsForced: true}
+		for _, member := range s.monitors.getMap().Groups[0].Members {
+			if host := s.getNode(member.Node); host != s.getMember('D') && host != s.getMember('E') {
+				lostHosts, request.AbandonedNodes = append(lostHosts, host), append(request.AbandonedNodes, host.id)
+			}
+		}
+		s.requireEqual("logs on D", s.countLogs(s.getMember('D')), 0)
+		s.databases = nil
+		s.wipeDisks(lostHosts)
+		former.startProcess()
+		time.Sleep(registrationDelay)
+		s.requirePredictedDamage(request, s.model.name)
+		s.requireEqual("damage", fmt.Sprint(s.requireRecovery(request).DamagedNames), "[db]")
+		s.requireDeletedDamage()
+	})
+}

@@ -29,7 +29,8 @@ type evidence struct {
 	logs          []surveyedLog
 }
 
-func collectEvidence(layout placement.Layout, disks surveys) map[string]*evidence {
+func collectEvidence(clusterMap *placement.Map, disks surveys) map[string]*evidence {
+	layout := clusterMap.Layout
 	evidenceByName := map[string]*evidence{}
 	ensureEvidence := func(name string) *evidence {
 		if evidenceByName[name] == nil {
@@ -41,8 +42,12 @@ func collectEvidence(layout placement.Layout, disks surveys) map[string]*evidenc
 		for _, group := range disks[node].Groups {
 			for _, log := range group.Logs {
 				e := ensureEvidence(log.State.Name)
-				e.logs = append(e.logs, surveyedLog{&log, group.Group})
-				if e.addLog(&log); layout.GetLockGroup(log.State.Name) == group.Group {
+				isHome := layout.GetLockGroup(log.State.Name) == group.Group
+				if e.addTrace(&log.State); isHome && disks.isOmittedFromMerge(clusterMap.Groups[group.Group], node, &log.State) {
+					continue
+				}
+				e.logs, e.ranges = append(e.logs, surveyedLog{&log, group.Group}), append(e.ranges, log.Ranges...)
+				if isHome {
 					e.home, e.homeStates[node] = commitlog.MergeStates(e.home, log.State), log.State
 				}
 			}
@@ -62,9 +67,25 @@ func collectEvidence(layout placement.Layout, disks surveys) map[string]*evidenc
 	return evidenceByName
 }
 
-func (e *evidence) addLog(log *wire.LogSurvey) {
-	state := &log.State
-	e.ranges, e.epoch, e.dataLSN = append(e.ranges, log.Ranges...), max(e.epoch, state.Lock.Epoch), max(e.dataLSN, state.RequiredLSN)
+// isOmittedFromMerge reports whether the state that node has in home counts only as a trace of commits.
+func (s surveys) isOmittedFromMerge(home *placement.Group, node placement.NodeID, state *wire.LockState) bool {
+	holders := home.ListLogHolders()
+	if slices.Contains(holders, node) {
+		return false
+	}
+	holderStates := make([]wire.LockState, len(holders))
+	for index, holder := range holders {
+		group := s.getGroup(holder, home.Index)
+		if logIndex := slices.IndexFunc(group.Logs, func(log wire.LogSurvey) bool { return log.State.Name == state.Name }); logIndex >= 0 {
+			holderStates[index] = group.Logs[logIndex].State
+		}
+		holderStates[index].Floors = group.Floors
+	}
+	return commitlog.MayBePurged(state, holderStates)
+}
+
+func (e *evidence) addTrace(state *wire.LockState) {
+	e.epoch, e.dataLSN = max(e.epoch, state.Lock.Epoch), max(e.dataLSN, state.RequiredLSN)
 	if state.Last.LSN > state.Checkpoint.LSN {
 		// An owner sends a record only after it has committed the previous one.
 		e.dataLSN = max(e.dataLSN, state.Last.LSN-1)
@@ -165,7 +186,7 @@ func (e *evidence) hasLostShard(layout placement.Layout, name string, checkpoint
 // computeRequirements returns them in name order. It covers the databases of all home groups, because a log may have moved to an
 // affected one. Each LSN was committed when its disk was surveyed, so it is also right for a database whose owner still writes.
 func computeRequirements(clusterMap *placement.Map, p *plan, disks surveys) (requirements []wire.Requirement) {
-	evidenceByName := collectEvidence(clusterMap.Layout, disks)
+	evidenceByName := collectEvidence(clusterMap, disks)
 	for _, name := range slices.Sorted(maps.Keys(evidenceByName)) {
 		e, home := evidenceByName[name], clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 		requirement := wire.Requirement{Name: name, LSN: e.computeRequiredLSN(home, disks)}
@@ -187,7 +208,7 @@ func computeRequirements(clusterMap *placement.Map, p *plan, disks surveys) (req
 // two surveys, because one alone can see a running owner's checkpoint or record on one node and miss its predecessor on another.
 func listDamagedNames(clusterMap *placement.Map, earlier, later surveys) (names []string) {
 	layout := clusterMap.Layout
-	requiredByName, storedByName := collectEvidence(layout, earlier), collectEvidence(layout, later)
+	requiredByName, storedByName := collectEvidence(clusterMap, earlier), collectEvidence(clusterMap, later)
 	for _, name := range slices.Sorted(maps.Keys(requiredByName)) {
 		required, stored := requiredByName[name], storedByName[name]
 		// A database that has been purged or has stored a checkpoint in between has a working owner.
