@@ -25,7 +25,7 @@ The rule is now: a checksum detects damage, and nothing is skipped because two c
 | The chain of records | After a restore of disks, two owners can have one epoch, so two chosen commits could have one position. Not shown on a cluster | A mark |
 
 A delta can be encoded in many equivalent ways. A *mark* ends a range at each of 8 offsets, which come from the SHA-256 of the owner's random token and the payload.
-Each chunk has one, and so does an owner's first record with deltas, on whose checksum all later ones depend. Release 0.3.0 decodes both, so no format or cluster version changes, and later commits cost nothing.
+Each chunk has one, and so does an owner's first record with deltas, on whose checksum all later ones depend. Release 0.3.0 decodes both, so no format or cluster version changes. [A later fix](bug-clones-commit-equal-change.md) gave every record a mark.
 
 ## Options that were rejected
 

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
@@ -158,5 +160,34 @@ func TestRegressionLimitDuringBulkLoadRefusesCommit(t *testing.T) {
 		owner.requireCommit(0, "within the limit")
 		s.requireSuccess("close", owner.closeSession())
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// Each member is down for as long as the rate delays the commit, and one is down at the end of each upload.
+func TestRegressionWriteRateFailsNoCommitInRollingRestart(t *testing.T) {
+	t.Parallel()
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		const uploadTime = 10 * time.Second
+		s.setLimit(memberLetters, placement.Limit{MaxWriteRate: 10 * blockSize})
+		limits := volume.ComputeLimits(smallMemoryBudget)
+		limits.TransferBlockCount = int(s.Layout.StripeBlockCount)
+		owner := s.startClient("owner", limits, s.random, func(*client) {}).requireSession(s.model)
+		var isFinished atomic.Bool
+		waitForRestarts := startOperation(func() error {
+			time.Sleep(uploadTime / 2)
+			for index := 0; !isFinished.Load(); index++ {
+				member := s.getMember(rune(memberLetters[index%len(memberLetters)]))
+				member.killProcess()
+				time.Sleep(uploadTime)
+				member.startProcess()
+			}
+			return nil
+		})
+		start := time.Now()
+		err := owner.fillBlocks(0, 100, 'r')
+		elapsed := time.Since(start)
+		isFinished.Store(true)
+		s.requireSuccess("commit", errors.Join(err, waitForRestarts()))
+		s.requireAtMost("milliseconds of the commit", elapsed.Milliseconds(), (uploadTime * 3 / 2).Milliseconds())
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/activity"
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
@@ -146,5 +147,6 @@ func listSeeds(configuration *config.Client) []transport.Endpoint {
 func readKernelRandom() uint64 {
 	var seed [8]byte
 	_, _ = cryptorand.Read(seed[:]) // It never returns an error.
-	return binary.LittleEndian.Uint64(seed[:])
+	// Unless the hypervisor announces the restore of a snapshot, clones share the kernel's generator until its next reseeding.
+	return binary.LittleEndian.Uint64(seed[:]) ^ uint64(time.Now().UnixNano())
 }

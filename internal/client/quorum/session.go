@@ -76,6 +76,9 @@ func (s *Session) GetStatus() SessionStatus {
 	}
 }
 
+// GenerateNonce returns a number that no clone of this process gets.
+func (s *Session) GenerateNonce() uint64 { return s.lease.Client.GenerateToken() }
+
 // CheckLease returns nil while no other owner can have opened the database.
 func (s *Session) CheckLease() error { return s.lease.CheckLease() }
 

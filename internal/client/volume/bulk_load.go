@@ -79,7 +79,7 @@ func (l *BulkLoad) appendIntent(ctx context.Context) error {
 		return err
 	}
 	// The clone of an empty database needs an intent too, whose size must be positive.
-	intent := wire.EncodeBulkLoadIntent(max(l.target.Size, 1), c.session.GetStatus().Owner.Token)
+	intent := wire.EncodeBulkLoadIntent(max(l.target.Size, 1), c.session.GenerateNonce())
 	err = c.appendRecord(quorum.Commit{Exists: head.Exists, Payload: intent})
 	l.target.LSN, l.startTime = c.session.GetStatus().LSN, time.Now()
 	return err

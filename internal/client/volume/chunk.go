@@ -14,9 +14,13 @@ import (
 )
 
 // chunkStore encodes, uploads and downloads the chunks of a database.
-type chunkStore struct{ *database }
+type chunkStore struct {
+	*database
+	// markKey is the key of markChunk.
+	markKey uint64
+}
 
-func (d *database) getChunkStore() chunkStore { return chunkStore{d} }
+func (d *database) getChunkStore() chunkStore { return chunkStore{d, d.ownerToken} }
 
 // encodeBlocks appends to dst the deltas of the blocks that visitBlocks supplies.
 func (s chunkStore) encodeBlocks(dst []byte, visitBlocks func(blockVisitor) error) ([]byte, error) {
@@ -33,14 +37,11 @@ func (s chunkStore) encodeChunk(dst []byte, visitBlocks func(blockVisitor) error
 	if err != nil {
 		return nil, err
 	}
-	var last delta.Block
 	start := 1
-	for rest := payload[1:]; len(rest) > 0; last, rest, _ = delta.SplitBlock(rest) {
+	for rest := payload[1:]; len(rest) > 0; _, rest, _ = delta.SplitBlock(rest) {
 		start = len(payload) - len(rest)
 	}
-	content := make([]byte, blockSize)
-	last.Apply(content)
-	return s.markPayload(payload, start, content), nil
+	return markChunk(payload, start, s.markKey), nil
 }
 
 func (s chunkStore) uploadChunk(visitBlocks func(blockVisitor) error) (wire.ChunkID, error) {

@@ -129,7 +129,7 @@ func TestFirstPayloadsOfTwoOwnersHaveDifferentChecksums(t *testing.T) {
 	var checksums [2]uint64
 	for index := range checksums {
 		runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
-			v.ownerToken = uint64(index)
+			cluster.update(func() { cluster.nonceCount = uint64(index) << 32 })
 			commitBytes(t, v, generateCollidingBlocks(3*blockSize, uint16(index)), 0)
 			cluster.update(func() { checksums[index] = wire.ComputeChunkChecksum(cluster.records[len(cluster.records)-1].Payload) })
 		})

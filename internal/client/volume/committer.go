@@ -6,6 +6,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -57,11 +58,18 @@ func (c *committer) abortTransaction() {
 // maxRetainedChangeCount caps the decoded changes whose memory a volume keeps between commits.
 const maxRetainedChangeCount = 512
 
-// appendRecord commits the record of the current transaction, and makes it visible to reads.
+// appendRecord commits the record of the current transaction, and makes it visible to reads. A payload of deltas must be the encoder's.
 func (c *committer) appendRecord(record quorum.Commit) error {
+	var unmarked delta.Block
+	if wire.GetRecordKind(record.Payload) == wire.RecordDeltas {
+		record.Payload, unmarked = c.encoder.markPayload()
+	}
 	content, err := decodePayload(record.Payload, c.layout, c.decodedChanges)
 	if err != nil {
 		return err
+	}
+	if len(content.changes) > 0 {
+		content.changes[0].Block = unmarked // A checkpoint would write the marked bytes of all its records.
 	}
 	if count := len(content.changes); count > len(c.decodedChanges) && count <= maxRetainedChangeCount {
 		c.decodedChanges = content.changes
@@ -77,7 +85,6 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 		}
 		return err
 	}
-	c.encoder.hasCommittedMark = c.encoder.hasCommittedMark || len(content.changes) > 0
 	c.counters.commits.Add(1)
 	c.counters.recordBytes.Add(uint64(len(record.Payload)))
 	c.installRecord(position, content)

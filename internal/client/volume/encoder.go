@@ -26,8 +26,8 @@ type inlineEncoder struct {
 	buffer      []byte
 	// reservedSize is the part of the manager's memtableSize that the current payload holds.
 	reservedSize int64
-	// hasCommittedMark is set once a record of this owner has made the checksums of its successors unpredictable.
-	hasCommittedMark bool
+	// firstContent is the result of the first delta in buffer. It is from the manager's blockPool, and nil between transactions.
+	firstContent *[blockSize]byte
 }
 
 func (e *inlineEncoder) startPayload() { e.buffer = append(e.buffer[:0], byte(wire.RecordDeltas)) }
@@ -93,7 +93,7 @@ func (e *inlineEncoder) reserveMemory() bool {
 		e.releaseReservation()
 		return false
 	}
-	e.buffer = slices.Grow(e.buffer, max(maxSize-len(e.buffer), 0)+delta.MaxWholeBlockSize)
+	e.buffer = slices.Grow(e.buffer, max(maxSize-len(e.buffer), 0)+2*delta.MaxWholeBlockSize) // markPayload copies one delta.
 	return true
 }
 
@@ -106,6 +106,10 @@ func (e *inlineEncoder) releaseReservation() {
 
 func (e *inlineEncoder) releaseMemory() {
 	e.releaseReservation()
+	if e.firstContent != nil {
+		e.manager.blockPool.Put(e.firstContent)
+		e.firstContent = nil
+	}
 	if cap(e.buffer) > maxRetainedBufferSize {
 		e.buffer = nil
 	}
@@ -141,8 +145,11 @@ func (e *inlineEncoder) appendDelta(dst []byte, index uint64, content []byte) []
 	// The checksum comes last, so that the comparison overlaps the cache misses of both blocks.
 	if len(dst) > start {
 		delta.SetChecksum(dst[start:], delta.ComputeChecksum(e.checksumSeed, index, content))
-		if start == 1 && !e.hasCommittedMark {
-			dst = e.markPayload(dst, start, content)
+		if start == 1 {
+			if e.firstContent == nil {
+				e.firstContent = e.manager.blockPool.Get().(*[blockSize]byte)
+			}
+			copy(e.firstContent[:], content)
 		}
 	}
 	return dst

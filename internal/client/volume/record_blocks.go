@@ -23,7 +23,7 @@ func ReadRecordChecksums(ctx context.Context, reader *quorum.Reader, record *wir
 	if addChanges(content.changes); content.chunks == nil {
 		return checksums, nil
 	}
-	store := chunkStore{&database{session: readerSession{Reader: reader}}}
+	store := chunkStore{database: &database{session: readerSession{Reader: reader}}}
 	for _, reference := range slices.Concat(content.chunks.ChunksByShard...) {
 		changes, err := store.downloadChunk(ctx, reference)
 		if err != nil {

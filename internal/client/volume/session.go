@@ -29,6 +29,7 @@ type readSession interface {
 
 type writeSession interface {
 	Append(quorum.Commit) (wire.Position, error)
+	GenerateNonce() uint64
 	CheckGrowth(ctx context.Context, size uint64) error
 	DelayWrite(ctx context.Context, size int) error
 	SettleCommit(ctx context.Context, install func(wire.Record) error) error

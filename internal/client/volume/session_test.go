@@ -42,6 +42,7 @@ type modelCluster struct {
 	readError error
 
 	epoch      uint64
+	nonceCount uint64
 	checkpoint wire.Checkpoint
 	head       wire.Position
 	records    []wire.Record
@@ -194,6 +195,14 @@ func (s *modelSession) SettleCommit(context.Context, func(wire.Record) error) er
 }
 
 var errCommittedWithoutReply = fmt.Errorf("%w: the record is stored, but the reply is lost", quorum.ErrFailed)
+
+func (s *modelSession) GenerateNonce() (nonce uint64) {
+	s.update(func() {
+		s.nonceCount++
+		nonce = s.nonceCount
+	})
+	return nonce
+}
 
 func (*modelSession) CheckGrowth(context.Context, uint64) error { return nil }
 

@@ -17,8 +17,10 @@ const maxUploadPassCount = 5
 
 // uploadChunks stores the dirty blocks in chunks, and returns the payload that indexes them.
 func (c *committer) uploadChunks(ctx context.Context) ([]byte, error) {
-	for range maxUploadPassCount {
-		payload, err := c.runUploadPass(ctx)
+	nonce := c.session.GenerateNonce()
+	for passIndex := range maxUploadPassCount {
+		// A later pass sends only the chunks that have lost a holder. If it waited for the write rate, it would last until the next holder stops.
+		payload, err := c.runUploadPass(ctx, nonce, passIndex == 0)
 		if err != nil {
 			return nil, err
 		}
@@ -30,15 +32,20 @@ func (c *committer) uploadChunks(ctx context.Context) ([]byte, error) {
 	return nil, fmt.Errorf("%w: holders of the transaction's chunks have stopped during each of %d uploads", quorum.ErrUnavailable, maxUploadPassCount)
 }
 
-// runUploadPass uploads the blocks that no early chunk holds.
+// runUploadPass uploads the blocks that no early chunk holds. The chunk with the last block is always one of them, and its mark has nonce.
 //
 // A chunk holds blocks of one shard, so that a checkpoint reads it once. Where
 // possible it ends at a multiple of transferBlockCount, as read-ahead requests do.
-func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
+func (c *committer) runUploadPass(ctx context.Context, nonce uint64, waitsForRate bool) ([]byte, error) {
 	transferBlockCount := uint64(c.manager.limits.TransferBlockCount)
 	if err := c.dirtyBlocks.preuploader.stopUploads(); err != nil {
 		return nil, err
 	}
+	var lastBlock uint64
+	for block := range c.dirtyBlocks.listBlocks() {
+		lastBlock = block
+	}
+	c.dirtyBlocks.preuploader.invalidateBlock(lastBlock)
 	group, ctx := errgroup.WithContext(ctx)
 	references := make([][]*wire.ChunkReference, c.layout.ShardCount)
 	collected := make([][]uint64, c.layout.ShardCount)
@@ -47,8 +54,10 @@ func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 		if len(blocks) == 0 {
 			return nil
 		}
-		if err := c.session.DelayWrite(ctx, len(blocks)*blockSize); err != nil {
-			return err
+		if waitsForRate {
+			if err := c.session.DelayWrite(ctx, len(blocks)*blockSize); err != nil {
+				return err
+			}
 		}
 		if err := acquireSlot(ctx, c.manager.uploadSlots); err != nil {
 			return err
@@ -58,7 +67,11 @@ func (c *committer) runUploadPass(ctx context.Context) ([]byte, error) {
 		group.Go(func() (err error) {
 			defer c.manager.uploadSlots.Release(1)
 			defer panics.Capture(&err)
-			reference.ID, err = c.getChunkStore().uploadChunk(func(visit blockVisitor) error { return c.dirtyBlocks.visitBlocks(blocks, visit) })
+			store := c.getChunkStore()
+			if reference.LastBlock == lastBlock {
+				store.markKey = nonce
+			}
+			reference.ID, err = store.uploadChunk(func(visit blockVisitor) error { return c.dirtyBlocks.visitBlocks(blocks, visit) })
 			return err
 		})
 		return nil

@@ -4,24 +4,47 @@ import "encoding/binary"
 
 const markedOffsetCount = 8
 
-// Mark selects one of 2^72 equivalent encodings of a delta.
+// Mark selects one of about 2^72 equivalent encodings of a delta.
 type Mark [2 * markedOffsetCount]byte
 
-// MarkBlock encodes the delta at buffer[start:], which must be the last, again: its ranges gain 8 bytes whose offsets depend on mark, and each
-// ends a range. content is the delta's result. Nobody who lacks mark can then choose rows that give buffer a certain checksum.
-func MarkBlock(buffer []byte, start int, content []byte, mark Mark) []byte {
+// NewMark returns a mark that differs for each nonce.
+func NewMark(nonce uint64) (mark Mark) {
+	for index := range markedOffsetCount {
+		mark[2*index] = byte(nonce >> (8 * index))
+	}
+	return mark
+}
+
+// AppendMarkedBlock appends an equivalent encoding of block, in which 8 bytes whose offsets depend on mark are ranges of their own.
+// content is the delta's result. Nobody who lacks mark can then choose rows that give the encoding a certain checksum.
+func AppendMarkedBlock(dst []byte, block Block, content []byte, mark Mark) []byte {
 	const segmentSize = blockSize / markedOffsetCount
-	block, _, _ := SplitBlock(buffer[start:])
-	var union Union
-	union.AddBlock(Block{Ranges: block.AppendFinalRanges(nil, content)})
-	encoder, end := startBlock(buffer[:start], block.Index, block.Checksum), 0
+	encoder, source := startBlock(dst, block.Index, block.Checksum), block.newDecoder()
+	if block.HasCopies() {
+		encoder.buffer = append(encoder.buffer, copyMarker...)
+	}
+	hasRange := source.decodeRange()
+	appendRangesBelow := func(limit int) {
+		for hasRange && source.start < limit {
+			end := min(source.end, limit)
+			switch {
+			case source.isCopy():
+				encoder.appendCopy(source.start, end, source.source)
+			case source.data == nil:
+				encoder.appendHeader(source.start, end, 1)
+			default:
+				encoder.appendBytes(content, source.start, end)
+			}
+			hasRange = source.skipPrefix(end)
+		}
+	}
 	for index := range markedOffsetCount {
 		offset := index*segmentSize + int(binary.LittleEndian.Uint16(mark[2*index:]))%segmentSize
-		union.content[offset] = content[offset]
-		union.isSet[offset/64] |= 1 << (offset % 64)
-		union.appendRanges(&encoder, end, offset+1)
-		end = offset + 1
+		appendRangesBelow(offset)
+		if encoder.appendBytes(content, offset, offset+1); hasRange && source.start == offset {
+			hasRange = source.skipPrefix(offset + 1)
+		}
 	}
-	union.appendRanges(&encoder, end, blockSize)
+	appendRangesBelow(blockSize)
 	return encoder.finishBlock()
 }

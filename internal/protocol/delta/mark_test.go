@@ -27,11 +27,11 @@ func TestMarksChangeOnlyTheEncoding(t *testing.T) {
 		for range 1000 {
 			var mark delta.Mark
 			_, _ = random.Read(mark[:])
-			marked := delta.MarkBlock(bytes.Clone(example.encoded), 1, example.content, mark)
+			marked := delta.AppendMarkedBlock([]byte{1}, original, example.content, mark)
 			block, rest, err := delta.ParseBlock(marked[1:])
 			require.NoError(t, err)
 			require.Empty(t, rest)
-			require.Equal(t, []any{original.Index, original.Checksum, original.IsWhole()}, []any{block.Index, block.Checksum, block.IsWhole()})
+			require.Equal(t, []any{original.Index, original.Checksum, original.IsWhole(), original.HasCopies()}, []any{block.Index, block.Checksum, block.IsWhole(), block.HasCopies()})
 			actual := bytes.Clone(previous)
 			block.Apply(actual)
 			require.True(t, bytes.Equal(example.content, actual))

@@ -37,6 +37,8 @@ func (d *rangeDecoder) skipPrefix(end int) bool {
 	}
 	if d.data != nil {
 		d.data = d.data[end-d.start:]
+	} else if d.isCopy() {
+		d.source += end - d.start
 	}
 	d.start = end
 	return true

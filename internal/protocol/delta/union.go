@@ -29,18 +29,13 @@ func (u *Union) AddBlock(block Block) {
 // Flush appends the combined delta to dst and empties the union.
 func (u *Union) Flush(dst []byte) []byte {
 	encoder := startBlock(dst, u.index, u.checksum)
-	u.appendRanges(&encoder, 0, blockSize)
-	clear(u.isSet[:])
-	return encoder.finishBlock()
-}
-
-// appendRanges encodes the bytes in [first, limit) that are set.
-func (u *Union) appendRanges(encoder *blockEncoder, first, limit int) {
-	for start := u.findBit(first, 0); start < limit; {
-		end := min(u.findBit(start, ^uint64(0)), limit)
+	for start := u.findBit(0, 0); start < blockSize; {
+		end := u.findBit(start, ^uint64(0))
 		encoder.appendRange(u.content[:], start, end)
 		start = u.findBit(end, 0)
 	}
+	clear(u.isSet[:])
+	return encoder.finishBlock()
 }
 
 // findBit returns the first offset from start on whose bit differs from the

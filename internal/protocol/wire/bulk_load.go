@@ -11,9 +11,9 @@ import (
 // and counts as a checkpoint: until the next one is stored, only the log tells which shard versions the database needs.
 
 // EncodeBulkLoadIntent returns the payload that precedes a bulk load of size bytes.
-// No record has the loaded content, so ownerToken makes the checksums differ from those of another load at the same LSN.
-func EncodeBulkLoadIntent(size, ownerToken uint64) []byte {
-	return binary.LittleEndian.AppendUint64(binary.AppendUvarint([]byte{byte(RecordBulkLoadIntent)}, size), ownerToken)
+// No record has the loaded content, so nonce makes the checksums differ from those of another load at the same LSN.
+func EncodeBulkLoadIntent(size, nonce uint64) []byte {
+	return binary.LittleEndian.AppendUint64(binary.AppendUvarint([]byte{byte(RecordBulkLoadIntent)}, size), nonce)
 }
 
 // DecodeBulkLoadIntent returns the size of EncodeBulkLoadIntent, or 0 for any other payload.

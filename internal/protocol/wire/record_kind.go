@@ -14,7 +14,7 @@ const (
 	RecordDeltas RecordKind = 1
 	// RecordChunkIndex is followed by a ChunkIndex.
 	RecordChunkIndex RecordKind = 2
-	// RecordBulkLoadIntent is followed by the size to come, as a positive uvarint, and optionally by the owner's token.
+	// RecordBulkLoadIntent is followed by the size to come, as a positive uvarint, and optionally by a nonce.
 	RecordBulkLoadIntent RecordKind = 3
 	// RecordBulkLoadCommit is the whole payload.
 	RecordBulkLoadCommit RecordKind = 4
