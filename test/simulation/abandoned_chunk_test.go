@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -34,6 +37,31 @@ func TestNextOpenFreesChunksOfKilledOwner(t *testing.T) {
 				s.openOn(memberLetters)
 				time.Sleep(2 * time.Minute)
 				s.requireEqual("bytes of chunks", s.sumChunkBytes(), uint64(0))
+			})
+		})
+	}
+}
+
+// Nobody opens the database again.
+func TestEndOfOwnerFreesChunksOfUncommittedTransaction(t *testing.T) {
+	for name, isKilled := range map[string]bool{"rollback and close": false, "kill": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.createStripes()
+				limits := volume.ComputeLimits(smallMemoryBudget)
+				limits.TransferBlockCount = int(s.Layout.StripeBlockCount)
+				owner := s.startClient("owner", limits, s.random, func(*client) {}).requireSession(s.model)
+				owner.beginTransaction().writeBytes(bytes.Repeat([]byte{1}, 200*blockSize), 0)
+				time.Sleep(3 * time.Second)
+				s.requireEqual("the nodes have chunks", s.sumChunkBytes() > 0, true)
+				if isKilled {
+					owner.client.killProcess()
+				} else {
+					owner.volume.AbortTransaction()
+					s.requireSuccess("close", owner.closeSession())
+				}
+				time.Sleep(3 * time.Minute)
+				knownbug.ExpectFailure(t, "the chunks of an uncommitted transaction stay until the next commit or open", checkEqual(s.sumChunkBytes(), uint64(0)))
 			})
 		})
 	}

@@ -1,0 +1,65 @@
+package transport_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+// The limit applies to the whole process, so this test is not parallel.
+func TestConnectionsOfOneIdentityLeaveDescriptors(t *testing.T) {
+	const descriptorLimit = 80
+	f := newFixture(t)
+	var original unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: original.Max}))
+	server := transport.NewServer(f.createTLS(nodePeer), echoHandler, nil)
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original))
+	defer server.Close()
+	listener, endpoint := f.openListener()
+	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
+
+	tlsConfig := f.createTLS(clientPeer)
+	violation := errors.New("one identity has a connection for each descriptor of the server")
+	for range descriptorLimit {
+		if f.callServer(f.createClientWithTLS(tlsConfig), endpoint) != nil {
+			violation = nil
+		}
+	}
+	knownbug.ExpectFailure(t, "one certificate takes all descriptors of a server", violation)
+}
+
+// docs/operations.md allows 256 MiB for all connections and buffers of a node.
+func TestUnansweredRequestsTakeBoundedMemory(t *testing.T) {
+	const maxHeldMiB, connectionCount, requestCount = 256, 11, 24
+	f := newFixture(t)
+	handler, requests := newHoldingHandler()
+	_, endpoint := f.startServer(handler)
+	tlsConfig, request := f.createTLS(clientPeer), createChunk(1<<20, 1)
+	heldMiB := 0
+	for range connectionCount {
+		client := f.createClientWithTLS(tlsConfig)
+		client.SetCallTimeout(time.Hour)
+		for range requestCount {
+			select {
+			case <-startCall(client, endpoint, transport.ClassBulk, request):
+			case <-requests:
+				heldMiB++
+			case <-time.After(testTimeout):
+				t.Fatalf("the server neither handles nor refuses a request after %d MiB", heldMiB)
+			}
+		}
+	}
+	var violation error
+	if heldMiB > maxHeldMiB {
+		violation = fmt.Errorf("the handler holds %d MiB of one identity's requests, expected at most %d", heldMiB, maxHeldMiB)
+	}
+	knownbug.ExpectFailure(t, "unanswered requests are bounded only per connection", violation)
+}
