@@ -30,6 +30,9 @@ A group of three gains its fourth member without the limit on moves. With two zo
 | Check a batch only where it may need a hint | A seed found a cluster that was shrinking to three nodes, and had both copies on the ends of a move in one rack |
 | Require the two replicas of a batch in two racks, as for hosts | A second outage of a rack then caused promotions that hints make needless, and `TestReturningRackRegainsItsReplicaRoles` failed |
 
+A model that tested the fix found two new outages. While a cluster gained zones, a group with four members in one zone stopped with its fifth, because no rebalancing runs beside a stopped member.
+The planner now swaps a standby of such a group without a timeout or limit (`TestGroupsWithoutASecondZoneSwapAStandby`). The second is the cost for racks below.
+
 ## A fence and a batch need not intersect
 
 During a move both accept any two of four holders. That loses nothing, so it stays. A fence never covered more than two of three replicas, and repair spreads a batch from the third.
@@ -40,7 +43,7 @@ lock's majority refuses. Three of four holders for a fence would also stop every
 ## Cost
 
 - With two zones left, commits stop while either is down, even if that is a single node.
-- If a rack has three members of a group, commits wait for the others until the monitors mark them as down.
+- If a rack has three members of a group, commits wait for the others until the monitors mark them as down. Without a majority of the monitors, that wait does not end. A client cannot tell a silent rack from its own partition, so it does not decide that alone.
 - While one of three nodes is down, commits wait from the registration of a fourth until it has caught up. They fail if its disk is full.
 - A group with three members in one domain copies every record in a catch-up.
 - Clients of release 0.3.0 count as before until they are upgraded.

@@ -15,6 +15,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -248,5 +249,16 @@ func TestRuleBatchBesideTheFenceIsHarmless(t *testing.T) {
 		unblockMove()
 		s.requireSuccess("end the move", s.waitUntil(s.checkRedundancy))
 		s.requireSuccess("compare the replicas", s.waitUntil(func() error { return s.checkStripes(s.model.name, last.content) }))
+	})
+}
+
+// Only the monitors can mark the members outside rack a as down.
+func TestKnownBugOneRackCommitsNothingWithoutMonitors(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Racks = "aaabc" }, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		restorePower := s.cutPower(s.nodes[3:s.NodeCount])
+		knownbug.ExpectFailure(t, "three members in one rack commit nothing without the monitors", owner.fillBlocks(0, 1, 'r'))
+		owner.client.killProcess()
+		restorePower()
 	})
 }

@@ -68,7 +68,7 @@ type planner struct {
 func Plan(editor *Editor, observer Observer) {
 	p := newPlanner(editor, observer)
 	// Redundancy comes before balance in the competition for maxIncomingCount.
-	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.promoteStandby, p.replaceSuccessor, p.distributeRebuild)
+	p.applyFirstStep(p.restoreReplica, p.finishSteps, p.restoreMajority, p.restoreDomains, p.promoteStandby, p.replaceSuccessor, p.distributeRebuild)
 	p.applyFirstStep(p.evictMember, p.addMember)
 	p.applyFirstStep(p.separateDomains)
 	// The imbalance that a demotion causes ends with the return of its node.

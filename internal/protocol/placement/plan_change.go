@@ -64,6 +64,28 @@ func (p *planner) restoreMajority(group Group) bool {
 	return restoration.target != 0
 }
 
+// restoreDomains swaps a standby for a node in another failure domain if the members that are up cannot make a write durable, as in a
+// group that was placed before its nodes had zones. The group commits nothing until then, so no timeout or limit delays this step.
+func (p *planner) restoreDomains(group Group) bool {
+	if upCount := countOthers(group.Members, -1, p.isUp); upCount < ReplicaCount || upCount == len(group.Members) {
+		return false
+	}
+	upNodes := ListNodes(slices.DeleteFunc(slices.Clone(group.Members), func(member Member) bool { return !p.isUp(member) }))
+	if p.copyRule.IsDurable(&group, upNodes) {
+		return false
+	}
+	for index := ReplicaCount; index < len(group.Members); index++ {
+		if !p.canChangeMember(&group, index) {
+			continue
+		}
+		if swap := p.findMove(group.Members, index, moveFilter{allowsSwap: true}); swap.target != 0 && p.copyRule.IsDurable(&group, append(upNodes, swap.target)) {
+			p.startMove(group, swap)
+			return true
+		}
+	}
+	return false
+}
+
 // findUndrainedNodes returns the draining nodes that are up and that a group still lists. No operator has been told to stop them.
 func (p *planner) findUndrainedNodes() (nodes []NodeID) {
 	for _, group := range p.base.Groups {

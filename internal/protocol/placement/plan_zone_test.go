@@ -195,3 +195,22 @@ func BenchmarkPlanAtRestWithUnequalZones(b *testing.B) {
 		Plan(NewEditor(cluster.current), cluster)
 	}
 }
+
+// The groups were placed without zones, so some have only one member outside the large zone. That node stops before any group has moved.
+func TestGroupsWithoutASecondZoneSwapAStandby(t *testing.T) {
+	t.Parallel()
+	cluster, labels := newModel(t, 10, 0, 320), listZoneNodes(6, 2, 2)
+	cluster.editNodes(func(node *Node) { node.Zone, node.IsUp = labels[node.ID-1].Zone, int(node.ID) != len(labels) })
+	countStoppedGroups := func() (count int) {
+		rule := NewCopyRule(cluster.current)
+		for _, group := range cluster.current.Groups {
+			if !rule.IsDurable(group, slices.DeleteFunc(ListNodes(group.Members), func(node NodeID) bool { return !cluster.current.GetNode(node).IsUp })) {
+				count++
+			}
+		}
+		return count
+	}
+	require.Positive(t, countStoppedGroups())
+	cluster.runPlan()
+	require.Zero(t, countStoppedGroups())
+}
