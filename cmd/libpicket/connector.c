@@ -95,12 +95,15 @@ bool picket_has_pending_write(sqlite3 *connection, const abi_function *slots,
     return false;
 }
 
+bool picket_is_ending_statement(const abi_function *slots) {
+    return picket_find_caller(slots[SLOT_reset]) != NULL ||
+           picket_find_caller(slots[SLOT_finalize]) != NULL;
+}
+
 bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots) {
     return ((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection) &&
            picket_has_pending_write(connection, slots, picket_has_unread_row) &&
-           (picket_find_caller(slots[SLOT_reset]) != NULL ||
-            picket_find_caller(slots[SLOT_finalize]) != NULL) &&
-           picket_has_database(connection, slots);
+           picket_is_ending_statement(slots) && picket_has_database(connection, slots);
 }
 
 void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots,
@@ -152,7 +155,7 @@ static void set_hooks(sqlite3 *connection, const abi_function *slots) {
     } else if (picket_is_php_host()) {
         picket_watch_php_connection(connection, slots);
     } else if (picket_is_java_host()) {
-        picket_set_rollback_hook(connection, slots, picket_handle_java_rollback);
+        picket_watch_java_connection(connection, slots);
     } else if (picket_is_ruby_host()) {
         picket_set_rollback_hook(connection, slots, picket_handle_ruby_rollback);
     }
@@ -169,7 +172,7 @@ static void watch_attachment(sqlite3 *connection, const abi_routines *routines) 
 __attribute__((constructor)) static void detect_host(void) {
     is_node_host = dlsym(RTLD_DEFAULT, "node_module_register") != NULL;
     // sqlite-jdbc records the transaction itself, and never calls sqlite3_get_autocommit.
-    picket_host_requires_rollback = picket_is_java_host();
+    picket_host_assumes_transaction = picket_is_java_host() ? picket_has_java_transaction : NULL;
 }
 
 void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {

@@ -31,6 +31,9 @@ bool picket_has_unread_row(const abi_function *slots, void *statement);
 bool picket_has_pending_write(sqlite3 *connection, const abi_function *slots,
                               statement_filter *matches);
 
+// Reports whether this thread is within sqlite3_reset or sqlite3_finalize.
+bool picket_is_ending_statement(const abi_function *slots);
+
 // Is for a rollback hook. Reports whether the commit of a write with unread rows has failed within
 // sqlite3_reset or sqlite3_finalize.
 bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots);

@@ -1,15 +1,42 @@
 // sqlite-jdbc ignores the result of the commit when it closes a ResultSet with unread RETURNING
 // rows. The JVM throws a pending exception when the connector's native method returns.
+// sqlite-jdbc also records its autocommit mode itself, which this reads and corrects.
 #define _GNU_SOURCE
 #include "java.h"
 
 #include "caller.h"
+#include "connection.h"
 #include "connector.h"
 #include "host.h"
+#include "statement_kind.h"
 
 // A JavaVM and a JNIEnv each point to a table of functions, whose indexes JNI specifies.
 typedef const abi_function *const *jni_interface;
-enum { GET_ENV_INDEX = 6, FIND_CLASS_INDEX = 6, THROW_NEW_INDEX = 14, JNI_VERSION = 0x10006 };
+enum {
+    JNI_VERSION = 0x10006,
+    GET_ENV_INDEX = 6, // Of a JavaVM.
+    FIND_CLASS_INDEX = 6,
+    THROW_NEW_INDEX = 14,
+    EXCEPTION_CLEAR_INDEX = 17,
+    PUSH_LOCAL_FRAME_INDEX = 19,
+    POP_LOCAL_FRAME_INDEX = 20,
+    GET_OBJECT_CLASS_INDEX = 31,
+    IS_INSTANCE_OF_INDEX = 32,
+    GET_METHOD_ID_INDEX = 33,
+    CALL_OBJECT_METHOD_INDEX = 34,
+    CALL_BOOLEAN_METHOD_INDEX = 37,
+    CALL_VOID_METHOD_INDEX = 61,
+    GET_STATIC_METHOD_ID_INDEX = 113,
+    CALL_STATIC_OBJECT_METHOD_INDEX = 114,
+    NEW_STRING_UTF_INDEX = 167,
+    GET_ARRAY_LENGTH_INDEX = 171,
+    GET_OBJECT_ARRAY_ELEMENT_INDEX = 173,
+    EXCEPTION_CHECK_INDEX = 228,
+};
+
+enum { MAX_FRAME_COUNT = 16, LOCAL_REFERENCE_CAPACITY = 512 };
+
+#define CALL_JNI(result, index, ...) ((result(*)(jni_interface, __VA_ARGS__))(*environment)[index])
 
 bool picket_is_java_host(void) { return FIND_HOST_SYMBOL("JNI_GetCreatedJavaVMs") != NULL; }
 
@@ -25,18 +52,179 @@ static jni_interface get_environment(void) {
     return environment;
 }
 
-void picket_handle_java_rollback(void *connection) {
+static bool has_exception(jni_interface environment) {
+    return ((unsigned char (*)(jni_interface))(*environment)[EXCEPTION_CHECK_INDEX])(environment);
+}
+
+// This and the next functions return NULL or false if an exception is pending or an object is NULL.
+static void *find_class(jni_interface environment, const char *name) {
+    return has_exception(environment)
+               ? NULL
+               : CALL_JNI(void *, FIND_CLASS_INDEX, const char *)(environment, name);
+}
+
+static void *find_method(jni_interface environment, void *object, const char *name,
+                         const char *signature) {
+    return object == NULL || has_exception(environment)
+               ? NULL
+               : CALL_JNI(void *, GET_METHOD_ID_INDEX, void *, const char *, const char *)(
+                     environment,
+                     CALL_JNI(void *, GET_OBJECT_CLASS_INDEX, void *)(environment, object), name,
+                     signature);
+}
+
+static void *call_getter(jni_interface environment, void *object, const char *name,
+                         const char *signature) {
+    void *method = find_method(environment, object, name, signature);
+    void *result = method == NULL ? NULL
+                                  : CALL_JNI(void *, CALL_OBJECT_METHOD_INDEX, void *, void *,
+                                             ...)(environment, object, method);
+    return has_exception(environment) ? NULL : result;
+}
+
+static bool call_predicate(jni_interface environment, void *object, const char *name,
+                           const char *signature, void *argument) {
+    void *method = find_method(environment, object, name, signature);
+    bool result = method != NULL && CALL_JNI(unsigned char, CALL_BOOLEAN_METHOD_INDEX, void *,
+                                             void *, ...)(environment, object, method, argument);
+    return !has_exception(environment) && result;
+}
+
+static void *call_factory(jni_interface environment, const char *class_name, const char *name,
+                          const char *signature) {
+    void *class = find_class(environment, class_name);
+    void *method = class == NULL
+                       ? NULL
+                       : CALL_JNI(void *, GET_STATIC_METHOD_ID_INDEX, void *, const char *,
+                                  const char *)(environment, class, name, signature);
+    void *result = method == NULL ? NULL
+                                  : CALL_JNI(void *, CALL_STATIC_OBJECT_METHOD_INDEX, void *,
+                                             void *, ...)(environment, class, method);
+    return has_exception(environment) ? NULL : result;
+}
+
+static int get_length(jni_interface environment, void *array) {
+    return array == NULL || has_exception(environment)
+               ? 0
+               : CALL_JNI(int, GET_ARRAY_LENGTH_INDEX, void *)(environment, array);
+}
+
+static void *get_element(jni_interface environment, void *array, int index) {
+    return CALL_JNI(void *, GET_OBJECT_ARRAY_ELEMENT_INDEX, void *, int)(environment, array, index);
+}
+
+static bool is_instance(jni_interface environment, void *object, void *class) {
+    return object != NULL && class != NULL &&
+           CALL_JNI(unsigned char, IS_INSTANCE_OF_INDEX, void *, void *)(environment, object,
+                                                                         class);
+}
+
+// Returns an array of this thread's frames with their local variables, from Java 9 on.
+static void *get_frames(jni_interface environment) {
+    void *walker = call_factory(environment, "java/lang/LiveStackFrame", "getStackWalker",
+                                "()Ljava/lang/StackWalker;");
+    void *builder = call_factory(environment, "java/util/stream/Stream", "builder",
+                                 "()Ljava/util/stream/Stream$Builder;");
+    void *method = find_method(environment, walker, "forEach", "(Ljava/util/function/Consumer;)V");
+    if (method != NULL) {
+        CALL_JNI(void, CALL_VOID_METHOD_INDEX, void *, void *, ...)
+        (environment, walker, method, builder);
+    }
+    return call_getter(environment,
+                       call_getter(environment, builder, "build", "()Ljava/util/stream/Stream;"),
+                       "toArray", "()[Ljava/lang/Object;");
+}
+
+// Returns the configuration of the calling SQLiteConnection, and the innermost frame that refers to
+// that connection. No native method of sqlite-jdbc receives a reference to it.
+static void *find_connection_config(jni_interface environment, void **frame) {
+    void *connection_class = find_class(environment, "org/sqlite/SQLiteConnection");
+    void *statement_class = find_class(environment, "org/sqlite/core/CoreStatement");
+    void *frames = get_frames(environment);
+    for (int depth = 0; depth < get_length(environment, frames) && depth < MAX_FRAME_COUNT;
+         depth++) {
+        *frame = get_element(environment, frames, depth);
+        void *locals = call_getter(environment, *frame, "getLocals", "()[Ljava/lang/Object;");
+        for (int index = 0; index < get_length(environment, locals); index++) {
+            void *object = get_element(environment, locals, index);
+            if (is_instance(environment, object, statement_class)) {
+                object =
+                    call_getter(environment, object, "getConnection", "()Ljava/sql/Connection;");
+            }
+            if (!has_exception(environment) && is_instance(environment, object, connection_class)) {
+                return call_getter(environment, object, "getConnectionConfig",
+                                   "()Lorg/sqlite/SQLiteConnectionConfig;");
+            }
+        }
+    }
+    return NULL;
+}
+
+typedef bool config_visitor(jni_interface environment, void *config, void *frame);
+
+// Returns the result of visit, or false if the caller is not a known connection.
+static bool visit_connection_config(config_visitor *visit) {
+    jni_interface environment = get_environment();
+    if (environment == NULL || has_exception(environment)) {
+        return false;
+    }
+    bool result = false;
+    if (CALL_JNI(int, PUSH_LOCAL_FRAME_INDEX, int)(environment, LOCAL_REFERENCE_CAPACITY) == 0) {
+        void *frame = NULL, *config = find_connection_config(environment, &frame);
+        result = config != NULL && visit(environment, config, frame);
+        CALL_JNI(void *, POP_LOCAL_FRAME_INDEX, void *)(environment, NULL);
+    }
+    ((void (*)(jni_interface))(*environment)[EXCEPTION_CLEAR_INDEX])(environment);
+    return result;
+}
+
+static bool is_manual_commit(jni_interface environment, void *config, void *frame) {
+    return !call_predicate(environment, config, "isAutoCommit", "()Z", NULL) &&
+           !has_exception(environment);
+}
+
+bool picket_has_java_transaction(void) { return visit_connection_config(is_manual_commit); }
+
+static bool undo_mode_change(jni_interface environment, void *config, void *frame) {
+    static const char name[] = "setAutoCommit";
+    void *expected_name = CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, name);
+    void *method = find_method(environment, config, name, "(Z)V");
+    bool is_mode_change = call_predicate(
+        environment, call_getter(environment, frame, "getMethodName", "()Ljava/lang/String;"),
+        "equals", "(Ljava/lang/Object;)Z", expected_name);
+    if (is_mode_change) {
+        CALL_JNI(void, CALL_VOID_METHOD_INDEX, void *, void *, ...)
+        (environment, config, method, true);
+    }
+    return is_mode_change;
+}
+
+// sqlite-jdbc leaves autocommit mode even if the BEGIN of setAutoCommit(false) fails. Its caller,
+// such as a pool, assumes the old mode, and a second call would begin no transaction.
+static int handle_statement_end(unsigned event, void *connection, void *statement, void *duration) {
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    if (sqlite.get_autocommit(connection) &&
+        picket_classify_statement(sqlite.sql(statement)) == STATEMENT_BEGIN &&
+        picket_has_database(connection, slots)) {
+        (void)visit_connection_config(undo_mode_change);
+    }
+    return 0;
+}
+
+static void handle_rollback(void *connection) {
     jni_interface environment =
         picket_is_dropped_commit(connection, picket_find_copy(__builtin_return_address(0)))
             ? get_environment()
             : NULL;
-    if (environment == NULL) {
-        return;
-    }
-    void *class = ((void *(*)(jni_interface, const char *))(*environment)[FIND_CLASS_INDEX])(
-        environment, "java/sql/SQLException");
+    void *class = environment != NULL ? find_class(environment, "java/sql/SQLException") : NULL;
     if (class != NULL) { // Otherwise another exception is pending.
-        ((int (*)(jni_interface, void *, const char *))(*environment)[THROW_NEW_INDEX])(
-            environment, class, DROPPED_COMMIT_MESSAGE);
+        CALL_JNI(int, THROW_NEW_INDEX, void *, const char *)
+        (environment, class, DROPPED_COMMIT_MESSAGE);
     }
+}
+
+void picket_watch_java_connection(sqlite3 *connection, const abi_function *slots) {
+    picket_set_rollback_hook(connection, slots, handle_rollback);
+    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, handle_statement_end);
 }

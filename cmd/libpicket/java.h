@@ -4,12 +4,16 @@
 
 #include <stdbool.h>
 
+#include "abi.h"
+
 #pragma GCC visibility push(hidden)
 
 bool picket_is_java_host(void);
 
-// The rollback hook. Its argument is its connection.
-void picket_handle_java_rollback(void *connection);
+// Reports whether the calling connection of sqlite-jdbc has left autocommit mode.
+bool picket_has_java_transaction(void);
+
+void picket_watch_java_connection(sqlite3 *connection, const abi_function *slots);
 
 #pragma GCC visibility pop
 

@@ -28,19 +28,45 @@
 
 #define STATE_KEY "Symbol.for('picket.commits')"
 
+// Defines state, and countLoops, which makes state.loopCount the number of running for-of loops
+// over RETURNING rows. Unlike a caller of next(), such a loop always ends its iterator.
+#define SCRIPT_PROLOGUE                                                                            \
+    "if (!globalThis[" STATE_KEY "]) {"                                                            \
+    "  const value = { wrappers: new WeakSet(), loopCount: 0 };"                                   \
+    "  Object.defineProperty(globalThis, " STATE_KEY ", { value });"                               \
+    "}"                                                                                            \
+    "const state = globalThis[" STATE_KEY "];"                                                     \
+    "function* runLoop() {"                                                                        \
+    "  state.loopCount++;"                                                                         \
+    "  try { yield* { [Symbol.iterator]: () => this }; } finally { state.loopCount--; }"           \
+    "}"                                                                                            \
+    "const countLoops = ({ prototype }, sourceKey) => {"                                           \
+    "  const { iterate } = prototype;"                                                             \
+    "  if (!iterate || state.wrappers.has(iterate)) return;"                                       \
+    "  const value = function (...values) {"                                                       \
+    "    const iterator = iterate.apply(this, values);"                                            \
+    "    if (/returning/i.test(this[sourceKey])) {"                                                \
+    "      Reflect.defineProperty(iterator, Symbol.iterator, { value: runLoop });"                 \
+    "    }"                                                                                        \
+    "    return iterator;"                                                                         \
+    "  };"                                                                                         \
+    "  state.wrappers.add(value);"                                                                 \
+    "  Reflect.defineProperty(prototype, 'iterate', { value });"                                   \
+    "};"
+static const char check_loop_script[] =
+    "try { globalThis[" STATE_KEY "].loopCount > 0; } catch { false; }";
+
 // Wraps the two methods of better-sqlite3 that drop the result, once for each addon in a thread. An
 // exception from the hook would not do: from Node.js 22 on, the calls of V8 that follow the reset
 // in an iterator's return() clear it. The addon's percent-encoded path precedes this script, whose
 // result says whether that addon has those methods. No script throws.
 static const char wrap_addon_script[] =
-    "try {"
+    "try { (() => {" SCRIPT_PROLOGUE
     "  const { _cache } = process.getBuiltinModule?.('module') ?? process.mainModule.constructor;"
     "  const { Statement, StatementIterator } = _cache[decodeURIComponent(path)].exports;"
-    "  if (!globalThis[" STATE_KEY "]) {"
-    "    Object.defineProperty(globalThis, " STATE_KEY ", { value: { wrappers: new WeakSet() } });"
-    "  }"
-    "  const state = globalThis[" STATE_KEY "];"
-    "  [[Statement, 'get'], [StatementIterator, 'return']].every(([{ prototype }, name]) => {"
+    "  countLoops(Statement, 'source');"
+    "  return [[Statement, 'get'], [StatementIterator, 'return']].every(([{ prototype }, name]) => "
+    "{"
     "    const original = prototype[name];"
     "    if (typeof original !== 'function') return false;"
     "    if (state.wrappers.has(prototype)) return true;"
@@ -55,14 +81,15 @@ static const char wrap_addon_script[] =
     "    Object.defineProperty(prototype, name, { value });"
     "    return state.wrappers.add(prototype);"
     "  });"
-    "} catch { false; }";
+    "})(); } catch { false; }";
 static const char record_failure_script[] =
     "try { globalThis[" STATE_KEY "].hasFailed = true; } catch {}";
 
 // The Symbol.dispose method of node:sqlite discards every exception of close().
-static const char replace_dispose_script[] =
-    "try {"
-    "  const { prototype } = process.getBuiltinModule('node:sqlite').DatabaseSync;"
+static const char wrap_builtin_script[] =
+    "try { (() => {" SCRIPT_PROLOGUE "  const sqlite = process.getBuiltinModule('node:sqlite');"
+    "  const { DatabaseSync: { prototype }, StatementSync } = sqlite;"
+    "  countLoops(StatementSync, 'sourceSQL');"
     "  const { close } = prototype, key = Symbol.for('picket.dispose');"
     "  if (prototype[Symbol.dispose] && !prototype[key]) {"
     "    Object.defineProperty(prototype, key, { value: true });"
@@ -70,7 +97,7 @@ static const char replace_dispose_script[] =
     "      try { close.call(this); } catch (error) { if (error?.code === 'EIO') throw error; }"
     "    };"
     "  }"
-    "} catch {}";
+    "})(); } catch {}";
 
 // Returns NULL outside a JavaScript thread.
 static void *get_isolate(void) {
@@ -182,6 +209,12 @@ static void handle_builtin_rollback(void *connection) {
     }
 }
 
+// A virtual table such as FTS5 runs its own statements in the commit of a reset.
+static bool is_in_loop_or_commit(const abi_function *slots) {
+    return picket_is_ending_statement(slots) ||
+           (get_isolate() != NULL && run_script(get_isolate(), check_loop_script));
+}
+
 // Outside a transaction, a write beside the unfinished iterator of another write would succeed
 // without its commit, and the program may never end that iterator. The interrupt rolls both back:
 // after a refusal alone, the end of a loop would commit the first write without the loop's own.
@@ -192,9 +225,9 @@ static int refuse_deferred_write(unsigned event, void *connection, void *stateme
     if (!sqlite.stmt_readonly(statement) && sqlite.get_autocommit(connection) &&
         sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE && text == sqlite.sql(statement) &&
         picket_has_pending_write(connection, slots, picket_has_unread_row) &&
-        picket_has_writable_database(connection, slots)) {
+        picket_has_writable_database(connection, slots) && !is_in_loop_or_commit(slots)) {
         fputs("picket: a write beside the unfinished iterator of another write has rolled both "
-              "back, expected a transaction or the end of that iterator\n",
+              "back, expected a transaction, a for-of loop or the end of that iterator\n",
               stderr);
         sqlite.interrupt(connection);
     }
@@ -212,7 +245,7 @@ void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots
         hook = handle_wrapped_addon_rollback;
     } else if (picket_has_named_caller(BUILTIN_NAMESPACE)) {
         hook = handle_builtin_rollback;
-        run_script(isolate, replace_dispose_script);
+        run_script(isolate, wrap_builtin_script);
     }
     picket_set_rollback_hook(connection, slots, hook);
     picket_set_trace_callback(connection, slots, ABI_TRACE_STMT, refuse_deferred_write);

@@ -70,7 +70,7 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 	}
 	t.Run("node:sqlite", func(t *testing.T) {
 		codes := runScript(t, requireNodeWithSQLite(t), "builtin_commits.js")
-		for _, method := range []string{"get", "all", "run", "iterate", "return", "close", "dispose", "returnAfterBusy"} {
+		for _, method := range []string{"get", "all", "run", "iterate", "return", "close", "dispose", "returnAfterBusy", "loop", "loopWithBreak"} {
 			require.Contains(t, []string{"EIO", "10"}, codes[method], method)
 		}
 		for _, method := range []string{"statementClose", "statementDispose"} {

@@ -11,7 +11,7 @@
 #include "statement_kind.h"
 
 _Atomic int picket_failed_transaction_count;
-bool picket_host_requires_rollback;
+bool (*picket_host_assumes_transaction)(void);
 
 static void end_watch(picket_failed_transaction *failed) {
     if (failed->state != FAILURE_NONE) {
@@ -82,6 +82,9 @@ static void start_statement(picket_failed_transaction *failed, sqlite3_stmt *sta
     if (failed->state != FAILURE_ROLLED_BACK && failed->state != FAILURE_CONTINUED) {
         return;
     }
+    if (picket_host_assumes_transaction != NULL) {
+        failed->requires_rollback = picket_host_assumes_transaction();
+    }
     bool needs_savepoint = kind == STATEMENT_RELEASE || kind == STATEMENT_ROLLBACK_TO;
     bool begins_work = kind == STATEMENT_SAVEPOINT || !sqlite->stmt_readonly(statement);
     if (kind == STATEMENT_BEGIN || kind == STATEMENT_ROLLBACK) {
@@ -151,25 +154,20 @@ void picket_record_transaction_failure(picket_file *file) {
         failed->connection = connection;
         failed->state = state;
         failed->is_savepoint_transaction = picket_has_savepoint_transaction(&failed->hook);
-        failed->requires_rollback = picket_host_requires_rollback;
+        failed->requires_rollback = false;
         picket_failed_transaction_count++;
     }
 }
 
-// Returns code. sqlite-jdbc assumes a transaction even after its own BEGIN has failed. Only the
-// text tells that statement from one of the program, which may then write in autocommit mode.
+// Returns code. sqlite-jdbc assumes a transaction even after the BEGIN that follows its commit or
+// rollback has failed.
 int picket_record_lock_result(picket_file *file, int code) {
-    if (!picket_host_requires_rollback || (code & 0xff) != ABI_BUSY || file->connection == NULL) {
-        return code;
-    }
-    const abi_routines *sqlite = &file->vfs->sqlite;
-    for (sqlite3_stmt *statement = NULL;
-         (statement = sqlite->next_stmt(*file->connection, statement));) {
-        const char *sql = sqlite->stmt_busy(statement) ? sqlite->sql(statement) : NULL;
-        if (sql != NULL &&
-            (strcmp(sql, "begin immediate;") == 0 || strcmp(sql, "begin exclusive;") == 0)) {
-            picket_record_transaction_failure(file);
-        }
+    if (picket_host_assumes_transaction != NULL && (code & 0xff) == ABI_BUSY &&
+        file->connection != NULL &&
+        find_running_kinds(&file->vfs->sqlite, *file->connection) & 1u << STATEMENT_BEGIN &&
+        find_record(&file->vfs->sqlite, *file->connection) == NULL &&
+        picket_host_assumes_transaction()) {
+        picket_record_transaction_failure(file);
     }
     return code;
 }

@@ -26,13 +26,13 @@ extern void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *connection);
 // The number of connections that have not ended a transaction with a failure.
 extern _Atomic int picket_failed_transaction_count;
 
-// The connectors of this host assume that a transaction lasts until their ROLLBACK, so every write
-// before that is refused.
-extern bool picket_host_requires_rollback;
+// Reports whether the connector that calls SQLite assumes an open transaction. Each write is then
+// refused until its ROLLBACK. It is NULL if the host's connectors ask SQLite.
+extern bool (*picket_host_assumes_transaction)(void);
 
 // Precedes a connector's own check for an open transaction. sql is its next statement, or NULL if
-// that is unknown. requires_rollback replaces picket_host_requires_rollback for connection, whose
-// mutex the caller holds.
+// that is unknown. requires_rollback says that the connector assumes an open transaction. The
+// caller holds the mutex of connection.
 void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, const char *sql,
                                bool requires_rollback);
 

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import org.sqlite.SQLiteConfig.TransactionMode;
+import org.sqlite.SQLiteConnection;
 
 public class Outages {
     interface Call {
@@ -33,12 +35,65 @@ public class Outages {
         }
     }
 
-    // sqlite-jdbc has left autocommit mode before its BEGIN fails.
-    static void checkLockedBegin(String url) throws Exception {
+    static void checkAutocommitWrite(HikariDataSource pool, Connection other) throws SQLException {
+        try (var connection = pool.getConnection()) {
+            insertItem(connection, "autocommit");
+        }
+        try (var statement = other.createStatement()) {
+            int rowCount = statement.executeUpdate("DELETE FROM item WHERE value = 'autocommit'");
+            if (rowCount != 1) {
+                throw new AssertionError(rowCount + " rows are stored, expected 1");
+            }
+        }
+    }
+
+    // Each borrower leaves its connection without a rollback.
+    static void checkFailedModeChanges(String url) throws Exception {
         url += "&transaction_mode=IMMEDIATE&busy_timeout=0";
-        try (var holder = DriverManager.getConnection(url); var connection = DriverManager.getConnection(url)) {
+        try (var holder = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
+            pool.setJdbcUrl(url);
+            pool.setMaximumPoolSize(1);
+            try (var connection = pool.getConnection()) {
+                holder.setAutoCommit(false);
+                expectFailure(() -> connection.setAutoCommit(false));
+                holder.setAutoCommit(true);
+            }
+            checkAutocommitWrite(pool, holder);
+            try (var connection = pool.getConnection()) {
+                holder.setAutoCommit(false);
+                expectFailure(() -> connection.setAutoCommit(false));
+                holder.setAutoCommit(true);
+                connection.setAutoCommit(false);
+                insertItem(connection, "rolled back");
+            }
+            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                statement.execute("BEGIN");
+                insertItem(connection, "failed");
+                failInOutage(() -> statement.execute("COMMIT"));
+            }
+            checkAutocommitWrite(pool, holder);
+            for (boolean callsCommit : new boolean[] {true, false}) {
+                var connection = pool.getConnection();
+                connection.setAutoCommit(false);
+                insertItem(connection, "failed");
+                if (callsCommit) {
+                    failInOutage(connection::commit);
+                }
+                failInOutage(() -> connection.setAutoCommit(true));
+                expectFailure(connection::close); // HikariCP attempts a rollback in autocommit mode.
+                checkAutocommitWrite(pool, holder);
+            }
+        }
+    }
+
+    // The BEGIN that follows a commit meets a lock.
+    static void checkLockedBegin(String url) throws Exception {
+        try (var holder = DriverManager.getConnection(url + "&transaction_mode=IMMEDIATE");
+                var connection = DriverManager.getConnection(url + "&busy_timeout=0")) {
+            connection.setAutoCommit(false);
+            connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(TransactionMode.IMMEDIATE);
             holder.setAutoCommit(false);
-            expectFailure(() -> connection.setAutoCommit(false));
+            expectFailure(connection::commit);
             holder.setAutoCommit(true);
             expectFailure(() -> insertItem(connection, "refused"));
             connection.rollback();
@@ -52,6 +107,7 @@ public class Outages {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
         }
         checkLockedBegin("jdbc:sqlite:" + arguments[1]);
+        checkFailedModeChanges("jdbc:sqlite:" + arguments[1]);
         try (var pool = new HikariDataSource()) {
             pool.setJdbcUrl("jdbc:sqlite:" + arguments[1]);
             pool.setMaximumPoolSize(1);

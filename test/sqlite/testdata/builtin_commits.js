@@ -33,6 +33,8 @@ const writers = {
     assert.throws(() => database.exec("SAVEPOINT batch"), { errcode: 5 });
     return iterator.return();
   },
+  loop: (database) => writeInLoop(database, () => false),
+  loopWithBreak: (database) => writeInLoop(database, () => true),
 };
 const iterators = [];
 
@@ -41,6 +43,14 @@ function startWrite(statement) {
   iterator.next();
   iterators.push(iterator);
   return iterator;
+}
+
+function writeInLoop(database, shouldBreak) {
+  for (const row of database.prepare(INSERT).iterate()) {
+    database.prepare("UPDATE item SET value = 'updated' WHERE id = ?").run(row.id);
+    if (shouldBreak()) break;
+  }
+  return true;
 }
 
 // Node.js 22 and 24 lack these methods.
@@ -78,21 +88,23 @@ for (const method of Object.keys(writers)) {
 }
 
 // The commit of the later write would wait for the end of the iterator.
+for (const name of ["accepted", "refused"]) {
+  const database = new DatabaseSync(`file:${name}?vfs=picket`);
+  const countItems = () => database.prepare("SELECT count(*) AS count FROM item").get().count;
+  const oldCount = countItems();
+  const iterator = startWrite(database.prepare(INSERT));
+  assert.throws(() => database.prepare("DELETE FROM item WHERE id = 0").run(), { errcode: 9 });
+  iterator.return();
+  assert.strictEqual(countItems(), oldCount);
+  database.close();
+}
+
 const database = new DatabaseSync("file:accepted?vfs=picket");
-const countItems = () => database.prepare("SELECT count(*) AS count FROM item").get().count;
-const insertInLoop = () => {
-  for (const row of database.prepare("DELETE FROM item RETURNING id").iterate()) {
-    database.prepare("INSERT INTO item(value) VALUES (?)").run(row.id);
-    break;
-  }
-};
-const oldCount = countItems();
-assert.throws(insertInLoop, { errcode: 9 });
-assert.strictEqual(countItems(), oldCount);
-database.exec("BEGIN");
-insertInLoop();
-database.exec("COMMIT");
-assert.strictEqual(countItems(), 1);
-startWrite(database.prepare(INSERT));
-assert.throws(() => database.exec("DELETE FROM item WHERE id = 0"), { errcode: 9 });
+assert.strictEqual(database.prepare("SELECT count(*) AS count FROM item WHERE value = 'updated'").get().count, 2);
+// FTS5 runs statements in the commit.
+database.exec(`CREATE VIRTUAL TABLE search USING fts5(value);
+  CREATE TRIGGER index_item AFTER INSERT ON item BEGIN INSERT INTO search VALUES (new.value); END`);
+for (const method of Object.keys(writers)) {
+  assert.strictEqual(writeOnce("accepted", method), 0, `${method} with FTS5`);
+}
 database.close();

@@ -31,6 +31,16 @@ function failInOutage(write) {
   fs.unlinkSync(process.env.OUTAGE_PATH);
 }
 
+// FTS5 runs statements in the commit.
+database.exec(`CREATE VIRTUAL TABLE search USING fts5(value);
+  CREATE TRIGGER index_item AFTER INSERT ON item BEGIN INSERT INTO search VALUES (new.value); END`);
+if (loader === "require") {
+  database.unsafeMode(true);
+  for (const { id } of insert.iterate("deleted")) {
+    database.prepare("DELETE FROM item WHERE id = ?").run(id);
+  }
+  database.unsafeMode(false);
+}
 failInOutage((value) => insert.run(value));
 failInOutage((value) => insert.all(value));
 for (const write of [(value) => insert.get(value), readFirstRow, database.transaction((value) => insert.get(value))]) {
