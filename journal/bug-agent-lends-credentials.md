@@ -9,10 +9,12 @@ The worker now opens its files and passes the descriptors. The agent checks the 
 
 Equal identities do not suffice: a worker with a revoked certificate would live on another's renewed one, and the servers tell clients only of revoked servers. So the agent presents each certificate that the manager does not use to the servers, at the start of a session and then each second.
 
+A tester of this fix found that a new process with the manager's own revoked certificate still read cached rows for the rest of the lease. So each session but a manager's first starts with that check.
+
 Two other designs were dropped. A manager for each certificate would make the workers of one application compete for leases during every renewal.
 A manager with the oldest certificate of its workers would fail everybody's commits when that one is revoked.
 
-A session costs one more round trip to the agent, and one read of two files each second. A worker with an older certificate than the others costs a TLS handshake each second, and cannot start during an outage.
+A session costs one more round trip to the agent, a TLS handshake with a server (up to 5 s in an outage), and one read of two files each second. A worker with an older certificate than the others costs a TLS handshake each second, and cannot start during an outage.
 The agent cannot see a renewal in another mount namespace until a worker presents it.
 
 `TestReplacedCredentialsEndTheEarlierAccess`, `TestWorkerHasTheAccessOfItsOwnFiles` and `TestRenewalAndRevocationApplyToEachWorkersOwnFiles` show it.

@@ -10,6 +10,8 @@ Found by models that tested `share=host`, and that followed up on each other's l
 | `PRAGMA journal_mode=DELETE` failed until another statement ran | It takes its lock without a transaction | The `PRAGMA` reopens the files | `TestConnectionLeavesWALModeAfterARestartOfTheAgent` |
 | Any warning of `picket agent --detach` failed the open | All output counted as an error | Only the program's error line or its exit status does | `TestWarningDoesNotFailTheStartOfTheAgent` |
 
+A tester found the second fix incomplete: the draining agent could commit during that wait, so the presented log position was stale. The glue now repeats a refused reopen if the position has changed.
+
 A reopen at the exclusive lock was rejected for the fourth: SQLite takes that lock at each close too, which would start an agent.
 
 A transaction that waits for a connection in another thread still fails after the drain's 5 s, and a goroutine can change its thread. Letting all threads stay would keep a busy worker from ever draining. `TestDrainLetsATransactionWaitForAnotherThread` is the expected failure.

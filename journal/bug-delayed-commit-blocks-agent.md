@@ -5,9 +5,9 @@ With the agent in another PID namespace, every new worker waited for it too.
 
 Only the close of the database canceled that wait, and the close followed the call. A new session waited for the ending sessions of its process ID, which is 0 for all processes of another namespace.
 
-A commit now has its session's context until its record is sent, and the exit of the agent also cancels the groups. Waits for other workers' groups end with the session.
+A commit now has its session's context until its record is sent. Waits for other workers' groups end with the session.
 A new session no longer waits at all, because [each open and transaction waits for abandoned commits](bug-abandoned-commit-appears-later.md).
 
-A killed worker's part of a group still waits for the rate, without locks: the record has other workers' commits too.
+A group has other workers' commits too, so it cannot be canceled. The first version let it wait, and a tester found that all reads then waited with it. It now skips the wait, so each ended session can exceed the rate by the pending 2 MiB.
 
-`TestEndOfASessionCancelsACommitThatWaitsForItsWriteRate` shows it.
+`TestEndOfASessionCancelsACommitThatWaitsForItsWriteRate` and `TestKilledWorkersGroupSkipsTheWriteRate` show it.

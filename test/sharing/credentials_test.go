@@ -119,3 +119,14 @@ func TestRenewalAndRevocationApplyToEachWorkersOwnFiles(t *testing.T) {
 	waitForFlag(t, "the end of the session", func() bool { return strings.Contains(host.ReadAgentLog(), "revoked the session") })
 	stale.ExpectOutput(selectItems, "1,2,3,4")
 }
+
+func TestRevokedCertificateStartsNoWorkerBesideALease(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, "--lease", "60s"), t.TempDir()
+	runClusterCommand(cluster, "add-client", "shop")
+	host, uri := cluster.NewHost(), createDatabaseURI(t, cluster, directory)
+	installPair(t, readPair(t, cluster, "shop"), directory)
+	host.StartClient(harness.Extension, uri).MustExecute("CREATE TABLE item(id)", selectItems)
+	runClusterCommand(cluster, "revoke", "shop")
+	expectError(t, host.StartClient(harness.Extension, uri), sqlclient.CodeCantOpen, "revoked", selectItems)
+}

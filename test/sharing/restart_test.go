@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -45,13 +46,23 @@ func TestConnectionWaitsForAnAgentWhoseDirectoryIsDeleted(t *testing.T) {
 	host := cluster.NewHost()
 	busy, idle := host.StartClient(harness.Extension, "orders?share=host"), host.StartClient(harness.Extension, "orders?share=host")
 	idle.MustExecute("CREATE TABLE item(id)", insertItem(1), "PRAGMA busy_timeout=0")
-	busy.MustExecute("BEGIN", selectItems) // The agent drains for 5 s.
+	busy.MustExecute("PRAGMA journal_mode=WAL", "BEGIN", insertItem(2))
 	firstID := host.FindAgent()
 	require.NoError(t, os.Remove(filepath.Join(host.AgentDirectory, "agent.pid")))
-	waitForFlag(t, "a second agent", func() bool {
-		idle.ExpectOutput(selectItems, "1")
-		return host.FindAgent() != 0
+	waitForReads := sync.OnceValue(func() (err error) {
+		for output := "1"; output == "1" && err == nil; {
+			output, err = idle.Execute(selectItems)
+		}
+		return err
 	})
+	go func() { _ = waitForReads() }()
+	waitForFlag(t, "a second agent", func() bool { return host.FindAgent() != 0 })
+	// This open fails once the next agent has seen the lease renewed, unless a slow machine has reached the end of the drain.
+	_, _ = host.StartClient(harness.Extension, "orders?share=host&lock_timeout=1500ms").Execute(selectItems)
+	if _, err := busy.Execute("COMMIT"); err != nil {
+		busy.MustExecute("INSERT OR IGNORE INTO item VALUES (2)")
+	}
+	require.NoError(t, waitForReads())
 	require.NotEqual(t, firstID, host.FindAgent())
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -157,6 +158,26 @@ func TestEndOfASessionCancelsACommitThatWaitsForItsWriteRate(t *testing.T) {
 		require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err), err)
 		other.MustExecute(insertItem(3))
 		other.ExpectOutput("SELECT group_concat(name) FROM sqlite_schema", "item")
+	})
+}
+
+func TestKilledWorkersGroupSkipsTheWriteRate(t *testing.T) {
+	t.Parallel()
+	runInJournalModes(t, func(t *testing.T, cluster *harness.Cluster, host *harness.Host) {
+		killed, other := host.StartClient(harness.Extension, "orders?share=host&group_commit=1"), host.StartClient(harness.Extension, "orders?share=host&group_commit=1")
+		killed.MustExecute("CREATE TABLE large(content)")
+		killed.MustClose()
+		cluster.MustRunPicket("limit", "set", "orders", "--max-write-rate", "1KiB")
+		stopAgent(host) // The next one starts with the limit.
+		other.MustExecute(waitForLocks, selectItems)
+		killed.MustExecute("BEGIN IMMEDIATE", "INSERT INTO large VALUES (randomblob(200000))") // It would take 195 s.
+		startStatements(killed, "COMMIT")
+		other.MustExecute("BEGIN IMMEDIATE") // The commit is pending.
+		killed.Kill()
+		startTime := time.Now()
+		other.MustExecute("COMMIT")
+		other.ExpectOutput("SELECT count(*) FROM large", "1")
+		require.Less(t, time.Since(startTime), harness.DefaultTimeout)
 	})
 }
 

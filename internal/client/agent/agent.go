@@ -148,7 +148,6 @@ func (s *server) drainSessions() {
 	s.mutex.Unlock()
 	sessions := s.listSessions()
 	endSessions(sessions, drainTimeout, nil)
-	engine.CancelDelayedWrites()
 	for _, current := range sessions {
 		<-current.released
 	}

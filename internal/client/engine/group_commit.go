@@ -42,6 +42,9 @@ func (f *file) tryGroupCommit(writes []queuedWrite, head engineabi.Snapshot) (is
 		d.versions.DropFailedCommit(head.CommitNumber)
 		return true, err
 	}
+	if f.worker != nil { // All transactions wait for an abandoned commit, and its group cannot be canceled.
+		defer context.AfterFunc(f.worker.ctx, func() { d.volume.WaiveWriteRate(group.finished) })()
+	}
 	f.isAwaitingGroup.Store(true)
 	defer f.isAwaitingGroup.Store(false)
 	if f.releaseWriteLock(); isFirst {

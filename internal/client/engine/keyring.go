@@ -120,10 +120,11 @@ func joinKeyring(settings *config.Client, configPath string, credentials WorkerC
 	if err != nil {
 		return nil, fmt.Errorf("load certificate_file %s with key_file %s: %w", settings.CertificateFile, settings.KeyFile, err)
 	}
-	k, err := createKeyring(*settings, credentials.AuthorityPEM, &certificate)
-	if err == nil {
-		k, err = processRegistry.findKeyring(k, configPath)
+	candidate, err := createKeyring(*settings, credentials.AuthorityPEM, &certificate)
+	if err != nil {
+		return nil, err
 	}
+	k, err := processRegistry.findKeyring(candidate, configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -132,10 +133,10 @@ func joinKeyring(settings *config.Client, configPath string, credentials WorkerC
 	k.holders[h] = true
 	isNewest := k.offerCertificateLocked(&certificate)
 	k.mutex.Unlock()
-	if !isNewest {
-		if err := k.checkCertificate(&certificate, time.Now()); err != nil {
+	if k != candidate { // The manager's leases outlast a revocation. An outage leaves its own certificate valid.
+		if err := k.checkCertificate(&certificate, time.Now()); errors.Is(err, transport.ErrUntrusted) || err != nil && !isNewest {
 			h.leaveKeyring()
-			return nil, fmt.Errorf("check certificate_file %s, which is older than another worker's: %w", settings.CertificateFile, err)
+			return nil, fmt.Errorf("check certificate_file %s: %w", settings.CertificateFile, err)
 		}
 	}
 	return h, nil

@@ -118,10 +118,3 @@ func (w *Worker) AbortFile(handle uint32) {
 	defer w.mutex.Unlock()
 	w.placeholders = append(w.placeholders, placeholder)
 }
-
-// CancelDelayedWrites follows the end of all sessions. It fails the groups that wait for a write rate, which no single session cancels.
-func CancelDelayedWrites() {
-	for _, d := range processRegistry.listOpenedDatabases() {
-		d.volume.CancelDelayedWrites()
-	}
-}

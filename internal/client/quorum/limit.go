@@ -60,6 +60,8 @@ type writeLimiter struct {
 	bucket *rate.Limiter
 	// isCanceled is set by Session.CancelDelayedWrites.
 	isCanceled atomic.Bool
+	// waiverCount counts the running calls of Session.WaiveWriteRate.
+	waiverCount atomic.Int32
 }
 
 // takeTokens requires a size of at most maxWriteRate.
@@ -83,7 +85,7 @@ func (l *writeLimiter) takeTokens(ctx context.Context, maxWriteRate, size int) e
 func (s *Session) DelayWrite(ctx context.Context, size int) (err error) {
 	for size > 0 && err == nil {
 		maxWriteRate := int(min(s.lease.Client.GetView().Limits.FindLimit(s.lease.Name).MaxWriteRate, math.MaxInt))
-		if maxWriteRate == 0 {
+		if maxWriteRate == 0 || s.writeLimiter.waiverCount.Load() > 0 {
 			break
 		}
 		if err = s.writeLimiter.takeTokens(ctx, maxWriteRate, min(size, maxWriteRate)); err == nil {
@@ -96,3 +98,10 @@ func (s *Session) DelayWrite(ctx context.Context, size int) (err error) {
 
 // CancelDelayedWrites ends each call of DelayWrite within a second. Later calls fail if the database has a write rate.
 func (s *Session) CancelDelayedWrites() { s.writeLimiter.isCanceled.Store(true) }
+
+// WaiveWriteRate makes each call of DelayWrite succeed within a second, until ended is closed. It returns then.
+func (s *Session) WaiveWriteRate(ended <-chan struct{}) {
+	s.writeLimiter.waiverCount.Add(1)
+	defer s.writeLimiter.waiverCount.Add(-1)
+	<-ended
+}

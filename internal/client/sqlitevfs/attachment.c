@@ -170,7 +170,13 @@ int picket_reopen_file(picket_file *file) {
     if (file->is_lost || pager == NULL) {
         picket_report_agent_error(file->vfs, ABI_IOERR_LOCK, cause, sizeof cause);
     } else {
-        code = replace_attachment(file, pager);
+        // An agent that is still draining commits while the next one waits for its lease.
+        picket_ownership presented;
+        do {
+            presented = file->shared->ownership;
+            code = replace_attachment(file, pager);
+        } while (code == ABI_ERROR &&
+                 memcmp(&presented, &file->shared->ownership, sizeof presented) != 0);
     }
     if (code != ABI_OK && file->channel != NULL) {
         file->channel->has_reported_end = LOAD(*file->session_status) != SESSION_ACTIVE;

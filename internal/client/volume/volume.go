@@ -145,6 +145,13 @@ func (v *Volume) CancelDelayedWrites() {
 	}
 }
 
+// WaiveWriteRate is that of quorum.Session.
+func (v *Volume) WaiveWriteRate(ended <-chan struct{}) {
+	if owner, isOwner := v.session.(quorumSession); isOwner {
+		owner.WaiveWriteRate(ended)
+	}
+}
+
 // Close writes the memtable to the stripes and releases the lease. An error
 // loses no commit: the next owner recovers the memtable from the commit log.
 // An open transaction can no longer commit; the caller rolls it back.
