@@ -18,7 +18,7 @@ The rule is now: a checksum detects damage, and nothing is skipped because two c
 | A backup's increment, and the skip of `restore --all` | They omitted the block, or the database | The indexes hold digests. A state with records after its point is extracted for the comparison |
 | Chunks | A large transaction that changed a block after its early upload got the same chunk ID, and the members kept the first chunk. A checkpoint took an outdated block from the spill file | A mark, see below |
 | Deltas with copies | After a takeover, or in a reader, a change was omitted if the replica's block had the checksum of that change or a later one. The checkpoint then stored the old block | The replica's versions decide |
-| The replay of a hint | An older delta was applied to a later block | The block's stamp decides, or the replay fails and the replica copies the block |
+| The replay of a hint | An older delta was applied to a later block | The block's stamp decides. If it cannot, the replica copies the block, or applies the union of all hints as one batch |
 | The disk cache | After a lost write, an older content of the block passed | GMAC under a random key |
 | `import --skip-existing`, and the verification of imports and exports | A different file counted as imported | SHA-256 |
 | The schema of a connection with `reacquire=1` | Not shown | 64 bits of SHA-256 |
@@ -51,6 +51,12 @@ Each block pass of a backup makes the nodes read one copy of the database, inste
 An increment of two blocks in 244 MiB took 0.43 to 0.75 s instead of 0.07 to 0.21 s, in three runs each on a loaded machine with five local nodes.
 A rebuild of a snapshot or clone reads it on both nodes. A reader's revalidation makes a replica read the cached blocks, and no longer covers those that the log changes.
 A large commit computes a SHA-256 of each chunk for the upload and for the checkpoint.
+
+## A regression of the fix
+
+The first fix failed a hint whenever the stamp could not decide, and relied on a copy from a peer. A model that tested it showed that this needs no collision: a counter that later commits change in place gives
+the same case. With an interrupted copy and both current replicas lost, the hints were the last copy, and the shard stayed unreadable. The union of the hints is right for every version in between, so it needs no such decision.
+It costs one read of all hints for each 4,096 to 8,192 changed blocks. `TestHintsFollowAnUnfinishedCopy` shows it.
 
 ## What remains
 

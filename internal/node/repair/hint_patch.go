@@ -2,10 +2,7 @@ package repair
 
 import (
 	"context"
-	"maps"
-	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -24,38 +21,10 @@ func (r *Repairer) patchFromHints(ctx context.Context, t *task, firstBlock uint6
 	layout := r.options.Layout
 	// A stripe of the shard recurs after those of all other shards.
 	endBlock := firstBlock + (maxPatchBlockCount+uint64(layout.StripeBlockCount))*uint64(layout.ShardCount)
-	page, unions := &wire.ChangePage{}, map[uint64]*delta.Union{}
-	addPart := func(hint *wire.Hint) error {
-		for rest := hint.Part.Deltas; len(rest) > 0; {
-			block, following, err := delta.ParseBlock(rest)
-			if rest = following; err != nil {
-				return err
-			} else if block.Index < firstBlock || block.Index >= endBlock {
-				continue
-			}
-			if unions[block.Index] == nil {
-				unions[block.Index] = &delta.Union{}
-			}
-			unions[block.Index].AddBlock(block)
-		}
-		page.State = getHintState(hint)
-		return nil
+	own, _ := r.store.GetState(t.key)
+	union, err := r.mergeHints(ctx, t, 0, own.AppliedLSN, firstBlock, endBlock)
+	if err != nil {
+		return err
 	}
-	for own, _ := r.store.GetState(t.key); page.State.AppliedLSN < own.AppliedLSN; {
-		holder, err := t.hints.findHolder(page.State.AppliedLSN)
-		if err == nil {
-			err = r.visitHintParts(ctx, t.key, holder, page.State.AppliedLSN, func(hint *wire.Hint) error {
-				return r.throttle.runPage(ctx, func() (int, error) { return len(hint.Part.Deltas), addPart(hint) })
-			})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	for _, index := range slices.Sorted(maps.Keys(unions)) {
-		if index < page.State.BlockCount {
-			page.Deltas = unions[index].Flush(page.Deltas)
-		}
-	}
-	return r.store.PatchBlocks(t.key, firstBlock, page)
+	return r.store.PatchBlocks(t.key, firstBlock, &wire.ChangePage{State: union.state, Deltas: union.flushBlocks(union.listBlocks())})
 }

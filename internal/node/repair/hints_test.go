@@ -113,3 +113,31 @@ func TestStandbyErasesItsCopyOfADeletedDatabase(t *testing.T) {
 		})
 	}
 }
+
+// Replica 3 has copied the first blocks of the latest version when the other two lose their disks. Each commit has changed the same bytes.
+func TestHintsFollowAnUnfinishedCopy(t *testing.T) {
+	for _, blockCount := range []int{40, 9000} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, repair.Options{})
+			c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0, 4)
+			c.nodes[4].isUnreachable.Store(true)
+			blocks := make([]int, blockCount)
+			for index := range blocks {
+				blocks[index] = index
+			}
+			c.Commit(blockCount)
+			c.CommitCollision(1, blocks...)
+			c.requireSuccess(c.WriteParts(c.nodes[3].store, c.CreateBatch(0, 200)...))
+			base := c.GetLSN()
+			for value := range uint16(3) {
+				c.CommitCollision(2+value, blocks...)
+				c.writeHints(c.GetLSN() - 1)
+			}
+			c.requireSuccess(c.WriteParts(c.nodes[3].store, c.CreateBatch(base, 30)[0]))
+			c.nodes[4].isUnreachable.Store(false)
+			c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0)
+			time.Sleep(10 * time.Minute)
+			c.requireIntactReplicas()
+		})
+	}
+}

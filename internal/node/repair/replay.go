@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -27,7 +28,10 @@ func (r *Repairer) replayHints(ctx context.Context, t *task) error {
 		if err != nil {
 			return err
 		}
-		if err := r.replayBatch(ctx, t.key, holder); err != nil {
+		if err = r.replayBatch(ctx, t.key, holder); errors.Is(err, wire.StatusShardAhead) {
+			err = r.replayUnion(ctx, t)
+		}
+		if err != nil {
 			return fmt.Errorf("replay a hint of %s: %w", holder.ID.GetName(), err)
 		}
 	}
@@ -122,7 +126,8 @@ func (r *Repairer) applyHint(ctx context.Context, transfer shardstore.Receiver, 
 	}
 	r.replayedBytes.Add(uint64(fetchedSize))
 	return hintThrottle.runPage(ctx, func() (int, error) {
-		page, err := r.convertHint(shardstore.Key{Name: hint.Name, Shard: hint.Shard}, hint)
+		page := &wire.ChangePage{IsLastPage: hint.Part.IsLast, State: getHintState(hint)}
+		err := r.addNeededDeltas(shardstore.Key{Name: hint.Name, Shard: hint.Shard}, page, hint.Part.Deltas, false)
 		if err == nil {
 			err = transfer.ApplyPage(page)
 		}
@@ -143,23 +148,22 @@ func getHintState(hint *wire.Hint) wire.ShardState {
 	return wire.ShardState{Name: hint.Name, Shard: hint.Shard, Epoch: hint.Epoch, AppliedLSN: part.Target, MaxWrittenLSN: part.Target, BlockCount: part.BlockCount}
 }
 
-// convertHint omits the deltas of the blocks that an unfinished transfer or batch has already taken to a later version.
-func (r *Repairer) convertHint(key shardstore.Key, hint *wire.Hint) (*wire.ChangePage, error) {
-	part := &hint.Part
-	page := &wire.ChangePage{IsLastPage: part.IsLast, State: getHintState(hint)}
+// addNeededDeltas adds deltas to page, except for the blocks that an unfinished transfer or batch has already taken to a later version.
+// Unless isFinal, it wraps wire.StatusShardAhead if it cannot tell: a later hint could take a mix of two versions for a later one.
+func (r *Repairer) addNeededDeltas(key shardstore.Key, page *wire.ChangePage, deltas []byte, isFinal bool) error {
 	state, _ := r.store.GetState(key)
-	for rest := part.Deltas; len(rest) > 0; {
+	for rest := deltas; len(rest) > 0; {
 		block, following, err := delta.ParseBlock(rest)
 		isSuperseded := false
-		if err == nil && state.MaxWrittenLSN > part.Target && !block.IsWhole() {
-			isSuperseded, err = r.store.IsDeltaSuperseded(key, block, part.Target)
+		if err == nil && state.MaxWrittenLSN > page.State.AppliedLSN && !block.IsWhole() {
+			isSuperseded, err = r.store.IsDeltaSuperseded(key, block, page.State.AppliedLSN)
 		}
-		if err != nil {
-			return nil, err
+		if err != nil && (!isFinal || !errors.Is(err, wire.StatusShardAhead)) {
+			return err
 		}
 		if rest, page.NextBlock = following, block.Index+1; !isSuperseded {
 			page.Deltas = delta.AppendBlock(page.Deltas, block)
 		}
 	}
-	return page, nil
+	return nil
 }
