@@ -12,14 +12,14 @@ import (
 	"github.com/mattn/go-sqlite3"
 )
 
-// needsGuard is false only if runGuarded would have no effect on any statement of query.
+// needsGuard is false only if runGuarded would have no effect on any statement of query, and none commits an sql.Tx.
 // A semicolon within a literal or a comment can make it true, which costs only time.
 func (c *Conn) needsGuard(query string) bool {
 	if c.hasFailedTransaction || len(c.streamedWrites) > 0 && (strings.Contains(query, ";") || c.AutoCommit()) {
 		return true
 	}
 	for part := range strings.SplitSeq(query, ";") {
-		if startsWithRelease(part) {
+		if startsWithRelease(part) || c.transaction != nil && startsWithCommit(part) {
 			return true
 		}
 		if skipSeparators(part) == "" && strings.ContainsAny(part, "-/") { // A comment may continue after the semicolon.
@@ -56,6 +56,7 @@ func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments
 		if _, err := current.executeAndClose(ctx, selected); err != nil {
 			return nil, nil, err
 		}
+		c.transaction.recordSuccess()
 		*hasCommitted = *hasCommitted || mayCommit && c.AutoCommit()
 		start, offset, query = end, offset+len(query)-len(tail), strings.TrimSpace(tail)
 	}

@@ -158,6 +158,8 @@ type Conn struct {
 	checkedFailureCount uint64
 	// hasFailedTransaction lasts from the failure of an outermost RELEASE or of a batch to the end of the transaction that it leaves.
 	hasFailedTransaction bool
+	// hasFailedBatch says that a failed call has begun the open transaction, if there is one.
+	hasFailedBatch bool
 	// expectsRollback lasts from the driver's rollback of that transaction to the next call, which may be the program's.
 	expectsRollback bool
 	// transaction is that of the open sql.Tx, or nil.
@@ -177,11 +179,12 @@ var (
 func (c *Conn) isClosed() bool { return c.handle == linked.Handle{} }
 
 // IsValid implements driver.Validator, so that the pool discards a connection
-// whose main database or one of whose attached databases has failed.
+// whose main database or one of whose attached databases has failed. The pool calls it when it gets a connection back.
 func (c *Conn) IsValid() bool {
 	if c.isClosed() || c.database != nil && c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
 		return false
 	}
+	c.endFailedBatch()
 	if c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit(); c.hasFailedTransaction {
 		return false
 	}

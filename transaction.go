@@ -11,7 +11,8 @@ import (
 
 // The driver keeps two invariants, so that no write succeeds in another transaction than its caller assumes:
 //
-//   - A call that fails leaves no transaction that it has begun. A ROLLBACK directly after it still succeeds.
+//   - A transaction that a failed call has begun ends before the pool reuses its connection, and after SQLITE_IOERR
+//     at once. A ROLLBACK directly after that still succeeds. The holder of an sql.Conn can continue it, as on a local file.
 //   - If an error has rolled back the transaction of an sql.Tx, its statements and its Commit fail.
 
 var errTransactionAborted = addResultCode(errors.New("picket: an earlier error has rolled back the transaction, expected Rollback"), int(sqlite3.ErrAbortRollback))
@@ -68,25 +69,40 @@ func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (
 	if c.transaction.isAborted() {
 		return result, errTransactionAborted
 	}
-	needsRollback := c.AutoCommit()
-	if isRollback && needsRollback && c.expectsRollback {
+	wasAutoCommit, hasSucceeded := c.AutoCommit(), false
+	if isRollback && wasAutoCommit && c.expectsRollback {
 		_, _ = c.Exec("BEGIN", nil) // After a failure, the ROLLBACK fails too.
 	}
 	c.expectsRollback = false
+	c.hasFailedBatch = c.hasFailedBatch && !wasAutoCommit
 	defer func() { // The pool also reuses the connection after the panic of a callback.
-		if needsRollback {
-			c.hasFailedTransaction = true
-			_ = c.endFailedTransaction() // The error of run must keep its type. The next statement repeats the attempt.
+		c.hasFailedBatch = c.hasFailedBatch || wasAutoCommit && !hasSucceeded
+		// SQLite rolls back after that code from a step, but not from a load of the schema.
+		if sqliteError, _ := errors.AsType[sqlite3.Error](err); wasAutoCommit && sqliteError.Code == sqlite3.ErrIoErr {
+			c.endFailedBatch()
 		}
 	}()
 	if result, err = run(); err != nil {
 		return result, err
 	}
-	needsRollback, c.expectsRollback = false, false
-	if c.transaction != nil {
-		c.transaction.isEndedByProgram = c.AutoCommit()
-	}
+	hasSucceeded, c.expectsRollback = true, false
+	c.transaction.recordSuccess()
 	return result, nil
+}
+
+// recordSuccess follows a successful statement. It has no effect for a nil t.
+func (t *transaction) recordSuccess() {
+	if t != nil {
+		t.isEndedByProgram = t.connection.AutoCommit()
+	}
+}
+
+// endFailedBatch leaves hasFailedTransaction set if the rollback fails. The next statement then repeats the attempt.
+func (c *Conn) endFailedBatch() {
+	if c.hasFailedBatch {
+		c.hasFailedBatch, c.hasFailedTransaction = false, true
+		_ = c.endFailedTransaction()
+	}
 }
 
 // endFailedTransaction fails if an authorizer or an interrupt prevents the ROLLBACK.

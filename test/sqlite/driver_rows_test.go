@@ -477,20 +477,13 @@ func TestDifferentialBatchWithRelease(t *testing.T) {
 	const insertValue = "INSERT INTO item(value) VALUES "
 	describeResults := func(c *connection, query string, arguments []any) string {
 		var id, rowCount int64
-		endFailedBatch := func(err error) { // Only Picket's driver does that itself.
-			if c == local && err != nil {
-				_, _ = c.ExecContext(t.Context(), "ROLLBACK") // The batch may have left no transaction.
-			}
-		}
 		result, execErr := c.ExecContext(t.Context(), query, arguments...)
-		endFailedBatch(execErr)
 		if execErr == nil {
 			id, _ = result.LastInsertId()
 			rowCount, _ = result.RowsAffected()
 		}
 		var value any
 		queryErr := c.QueryRowContext(t.Context(), query, arguments...).Scan(&value)
-		endFailedBatch(queryErr)
 		sqliteError, _ := errors.AsType[sqlite3.Error](execErr)
 		return fmt.Sprintln(id, rowCount, execErr, sqliteError.SQLOffset(), value, queryErr, c.executeStatements("SELECT * FROM item"))
 	}

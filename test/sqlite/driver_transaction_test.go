@@ -61,12 +61,37 @@ func TestPoolCommitsWritesAfterEachFailureOfABatch(t *testing.T) {
 func TestRollbackSucceedsOnceAfterFailedBatch(t *testing.T) {
 	t.Parallel()
 	c := openConnection(t, startCluster(t), "orders")
+	c.pool.SetMaxOpenConns(1)
 	c.executeStatements(createItems)
 	for _, method := range statementMethods {
-		c.expectError("BEGIN; INSERT INTO item VALUES (7, 'a'), (7, 'b')", sqlite3.ErrConstraint)
-		require.NoError(t, runStatement(c, method, "ROLLBACK"), method)
-		c.expectError("ROLLBACK", sqlite3.ErrError)
+		for _, returnsToPool := range []bool{false, true} {
+			c.expectError("BEGIN; INSERT INTO item VALUES (7, 'a'), (7, 'b')", sqlite3.ErrConstraint)
+			if returnsToPool {
+				require.NoError(t, c.Close())
+				c = takeConnection(t, c.pool)
+			}
+			require.NoError(t, runStatement(c, method, "ROLLBACK"), method)
+			c.expectError("ROLLBACK", sqlite3.ErrError)
+		}
 	}
+}
+
+func TestHeldConnectionContinuesFailedBatch(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	c, reader := openConnection(t, cluster, "orders?_busy_timeout=0"), openConnection(t, cluster, "orders")
+	c.pool.SetMaxOpenConns(1)
+	c.executeStatements(createItems)
+	c.expectError("SAVEPOINT batch; INSERT INTO item VALUES (7, 'a'); INSERT INTO item VALUES (7, 'b')", sqlite3.ErrConstraint)
+	c.executeStatements(insertItem, "ROLLBACK TO batch", insertItem, "RELEASE batch")
+	reader.executeStatements("BEGIN")
+	reader.expectOutput(countItems, "1")
+	c.expectError("BEGIN;"+insertItem+"; COMMIT", sqlite3.ErrBusy)
+	reader.executeStatements("COMMIT")
+	c.executeStatements("COMMIT", "BEGIN", insertItem)
+	require.NoError(t, c.Close()) // No failed call has begun this transaction, so the pool keeps it.
+	takeConnection(t, c.pool).executeStatements("COMMIT")
+	reader.expectOutput(countItems, "3")
 }
 
 // The statements after the failure are those of a nested transaction of GORM.
@@ -126,7 +151,9 @@ func TestTransactionContinuesAfterItsOwnCommitStatement(t *testing.T) {
 	transaction, err := c.BeginTx(t.Context(), nil)
 	require.NoError(t, err)
 	defer func() { _ = transaction.Rollback() }()
-	for _, statement := range []string{createItems, "COMMIT", "VACUUM", "BEGIN", insertItem} {
+	_, err = transaction.ExecContext(t.Context(), createItems+"; COMMIT; INSERT INTO item VALUES (7, 'a'), (7, 'b')")
+	require.Equal(t, sqlite3.ErrConstraint, getCode(err))
+	for _, statement := range []string{"BEGIN", "COMMIT", "VACUUM", "BEGIN", insertItem} {
 		_, err := transaction.ExecContext(t.Context(), statement)
 		require.NoError(t, err, statement)
 	}
