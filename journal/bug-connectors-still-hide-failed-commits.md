@@ -66,7 +66,7 @@ A refusal there would refuse that program too. A commit there would split its wr
 
 ### A write beside an open blob
 
-Outside a transaction, a write that runs while its connection has a writable blob open shares that blob's commit, in any thread. It returns before that commit, whose failure the blob's `close()` reports. `commit()` also returned, and now raises `SQLITE_BUSY`, as it does within a transaction. The write then still commits with the blob.
+Outside a transaction, a write that runs while its connection has a writable blob open shares that blob's commit, in any thread. It returns before that commit, whose failure the blob's `close()` reports. `commit()` also returned, and now raises `SQLITE_BUSY`, as it does within a transaction, unless no page has changed. The write then still commits with the blob.
 
 No fix exists that keeps correct programs working. In `with connection.blobopen(...) as blob: blob.write(a); connection.execute(insert); blob.write(b)`, the blob is closed only after `execute` has returned, so `execute` cannot wait for the commit.
 An earlier commit would store half a value, and a refusal would stop this program, which handles every failure. The same holds if it waits for another thread that runs the `execute`.

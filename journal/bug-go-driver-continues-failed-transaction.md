@@ -13,7 +13,8 @@ The driver ended a failed batch only after `SQLITE_IOERR`, and returned the `Tx`
 
 ## Fix
 
-Every call passes `runCall` (`transaction.go`). A call that starts in autocommit mode and fails or panics leaves no transaction.
+Every call passes `runCall` (`transaction.go`). If a call starts in autocommit mode and fails or panics, its transaction ends when the pool gets the connection back.
+The first version ended it at once. A model that tested it showed that this broke `ROLLBACK TO` and a repeated `COMMIT` on an `sql.Conn` (`TestHeldConnectionContinuesFailedBatch`).
 An `sql.Tx` is aborted if its connection is in autocommit mode, unless a successful statement of the program has caused that. Its statements and its `Commit` then give `SQLITE_ABORT`.
 That rule reads no error code, so it also covers an interrupt, `SQLITE_FULL` and `ON CONFLICT ROLLBACK`.
 
@@ -30,7 +31,7 @@ A context can end after the driver has returned, and before `Scan`. database/sql
 
 ## Cost
 
-A batch whose `COMMIT` got `SQLITE_BUSY` must be repeated whole, also on an `sql.Conn`.
+Through the pool, a batch whose `COMMIT` got `SQLITE_BUSY` must be repeated whole.
 `QueryRowContext` no longer delivers the row that it could sometimes read after the end of its context. Each statement of an `sql.Tx` makes two more calls of `sqlite3_get_autocommit`, which were not measured.
 
 ## Tests

@@ -17,7 +17,12 @@ The test passed on 22.22, 24.16 and 26.10 from conda-forge. No official build wi
 ## A write beside an unfinished iterator
 
 An iterator that was neither finished nor ended kept its write active, so later writes succeeded without a commit. In Node.js, a trace callback now interrupts such a write, which rolls back both.
-That also refuses a correct loop over `RETURNING` rows outside a transaction, but it splits none, unlike the attempts below. A refusal without the rollback would: the end of the loop would commit the iterator's write alone.
+That splits no loop, unlike the attempts below. A refusal without the rollback would: the end of the loop would commit the iterator's write alone.
+
+A model that tested the first version found that it refused correct programs: a `for...of` loop that writes, and `get()` of a write whose trigger maintains an FTS index, which runs statements in the commit.
+The callback now ignores statements within a reset. It also accepts writes while such a loop over `RETURNING` rows is unfinished, since the loop ends its iterator and reports the commit. A loop that calls `next()` itself is still refused.
+
+The same model found that PHP's `execute()` threw for the previous execution's commit, and then stored the new one. That execution is now interrupted.
 
 ## PHP, Ruby and Java
 
@@ -26,12 +31,13 @@ PDO's `fetchColumn()`, Ruby's `get_first_value` and the close of a JDBC `ResultS
 ## What remains
 
 - The row of an iterator or statement that the program never ends is returned before its commit. In PHP, Ruby and Java, later writes then share that commit. They are not refused, because `fetchColumn()` without `closeCursor()` is common.
+  So do writes in Node.js beside a loop that never resumes, as in an abandoned generator. `TestRecipesStoreOnlyReportedCommits` shows all four.
 - No rule in the VFS can cover other connectors: SQLite has returned the row before the commit starts, and the VFS's only answer is the result code that the connector drops.
   Each needs its own wrappers, and those for Python's module [have had many bugs](bug-connectors-still-hide-failed-commits.md). APSW raises the failure in `fetchall()` and the cursor's `close()`, but not in its destructor.
 
 ## Failed attempts
 
-At a later write, an abandoned iterator looks like that of a running loop, and SQLite can commit both writes only together. The write can return without its commit, as now, or fail, which breaks every such loop, or commit the iterator's write, which splits the loop's transaction.
+At a later write, an abandoned iterator looks like that of a running loop, and SQLite can commit both writes only together. The write can return without its commit, or fail, which breaks every such loop, or commit the iterator's write, which splits the loop's transaction.
 Python and Go [accept that split](../docs/sqlite.md#errors). I built it for `node:sqlite` as a wrapper of `prepare()` and `iterate()`. Outside a transaction, the first `next()` asked `PRAGMA picket_is_writing`, and buffered the rows of a write.
 
 The test program moved 100 rows with `DELETE ... RETURNING` and one `INSERT` for each, and was killed after the tenth. Another abandoned a generator that delegated to the iterator, inserted a row, and was killed. Node.js was 22.22.

@@ -10,13 +10,23 @@ A [failed `RELEASE`](bug-failed-release-leaves-transaction-open.md) is the rever
 ## Fix
 
 From such a failure until the program has ended its transaction, the VFS sees each statement, and applies [four rules](../docs/design/vfs.md#failed-transactions). `ROLLBACK` succeeds, and a program that has shown that it assumes the old transaction can write nothing.
-sqlite-jdbc and Python's `autocommit=False` always assume it. The extension recognizes the first by the JVM, and Python's wrappers read the attribute.
-sqlite-jdbc also assumes a transaction after its own `begin immediate;` has met a lock, so the VFS treats that as a rollback.
+sqlite-jdbc and Python's `autocommit=False` always assume it. The extension reads the mode of the calling Java connection, and Python's wrappers read the attribute.
+sqlite-jdbc also assumes a transaction after the `begin immediate;` that follows its commit has met a lock, so the VFS treats that as a rollback.
 
 Another model's prototype had a permanent trace callback, which cost time in each statement, and which Python's `set_trace_callback` displaced. The callback is now installed at the failure.
 SQLite has no getter for the application's callback, so `trace_hook.c` finds the fields that `sqlite3_trace_v2` changes, and forwards the events. It reads one private byte by its position, which says whether `SAVEPOINT` began the transaction.
 
 A Python connection's `connection(sql)` could [hide a rollback](bug-outage-splits-transaction.md) from the commit that `isolation_level = None` implies. The setters of that attribute and of `autocommit` now raise it. Their table also serves older subclasses, which a wrapper of `tp_call` would miss.
+
+## Gaps in the first fix
+
+A model that tested the fix found one regression and three other routes.
+
+- The first version refused writes in every JVM. After a failed `setAutoCommit`, HikariCP runs no `ROLLBACK`, so the connection refused each write, and its empty transaction blocked other writers.
+  No native method of sqlite-jdbc receives its connection, so `java.c` takes it from the local variables of the calling frames (`java.lang.LiveStackFrame`), and reads its mode. It also restores that mode after a failed `setAutoCommit(false)`, since a second call would begin nothing.
+- A failed reopen after a takeover or an agent's death started no watch, because it is no call of the engine's file.
+- Nor did a full temporary file, which has no connection. The rollback hooks of Java and Python now report every rollback by SQLite.
+- Python's `set_trace_callback` displaced the callback between the failure and `rollback()`. Its wrapper installs that again.
 
 ## What remains
 
@@ -29,8 +39,9 @@ With `transaction_mode=IMMEDIATE`, sqlite-jdbc's `commit()` throws `SQLITE_BUSY`
 ## Cost
 
 The callback runs `BEGIN` and `ROLLBACK`, which SQLite does not document as supported there. A healthy process reads one more counter for each write lock.
-A Java program that runs `BEGIN` as SQL must run `ROLLBACK` after a failure, before it writes in autocommit mode.
+Each Java statement calls a profile callback, and after a failure it walks the stack. Neither was measured.
+`LiveStackFrame` is a private class from Java 9 on. Without it, `ROLLBACK` succeeds, but no write is refused.
 
 ## Tests
 
-`TestFailedTransactionStaysFailed` runs 20 sequences on SQLite 3.39, Debian's and the newest, also beside an application's trace callback, and shows the first open case. `TestRecipesStoreOnlyReportedCommits` runs HikariCP, Python and PHP. Both fail without the fix, as does `TestPythonReportsRollbackOfNestedStatement`.
+`TestFailedTransactionStaysFailed` runs 20 sequences on SQLite 3.39, Debian's and the newest, also beside an application's trace callback, and shows the first open case. `TestRecipesStoreOnlyReportedCommits` runs HikariCP, Python and PHP. Both fail without the fix, as do `TestPythonReportsRollbackOfNestedStatement` and `TestRollbackSucceedsAfterFailedReopen`.

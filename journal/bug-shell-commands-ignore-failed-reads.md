@@ -24,9 +24,10 @@ The status is also 1 after a failed read in `-cmd` or `-init`, whose errors the 
 After the other commands, the shell ran the rest of its input, also with `-bail`. With that option, the extension now exits at the failed read, before any wrong output. The message then lacks the line number of a failed statement.
 The setting of `.bail` is private. But the shell prints the error of a statement before it prepares the next one, so a failure without a message is an ignored one, and the authorizer exits then, unless the input is a terminal.
 An exit at the end of the failed statement was rejected: `.sha3sum` runs its query through the function that runs the input, so that would also end the shell after an ordinary failed query.
+A model that tested this found that `.open` cleared the message of a reported failure, so the shell exited there. The open now records that it has seen one.
 
 Without `-bail`, the command can still print wrong output, and commands that prepare no statement, such as `.system`, still run.
 
 ## Tests
 
-`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It runs with `-bail` and with `.bail on`.
+`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It runs with `-bail` and with `.bail on`, and shows the wrong output that remains.

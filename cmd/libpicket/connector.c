@@ -43,6 +43,11 @@ static abi_file *get_database_file(sqlite3 *connection, const abi_function *slot
     return database;
 }
 
+static bool has_change(sqlite3 *connection, const abi_function *slots, const char *schema) {
+    return has_write_transaction(connection, slots, schema) &&
+           picket_has_changed_database(get_database_file(connection, slots, schema));
+}
+
 static bool take_restart(sqlite3 *connection, const abi_function *slots, const char *schema) {
     return picket_take_restart(get_database_file(connection, slots, schema));
 }
@@ -72,6 +77,10 @@ bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots
 
 bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots) {
     return has_database(connection, slots, has_write_transaction);
+}
+
+bool picket_has_uncommitted_change(sqlite3 *connection, const abi_function *slots) {
+    return has_database(connection, slots, has_change);
 }
 
 bool picket_take_connection_restart(sqlite3 *connection, const abi_function *slots) {

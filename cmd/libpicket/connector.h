@@ -19,6 +19,9 @@ bool picket_has_writable_database(sqlite3 *connection, const abi_function *slots
 // Reports whether connection has a write transaction on a Picket database.
 bool picket_has_uncommitted_write(sqlite3 *connection, const abi_function *slots);
 
+// Reports whether such a transaction has changed a page.
+bool picket_has_uncommitted_change(sqlite3 *connection, const abi_function *slots);
+
 // Calls picket_take_restart for the Picket databases of connection.
 bool picket_take_connection_restart(sqlite3 *connection, const abi_function *slots);
 

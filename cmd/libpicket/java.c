@@ -7,6 +7,7 @@
 #include "caller.h"
 #include "connection.h"
 #include "connector.h"
+#include "failure.h"
 #include "host.h"
 #include "statement_kind.h"
 
@@ -213,10 +214,10 @@ static int handle_statement_end(unsigned event, void *connection, void *statemen
 }
 
 static void handle_rollback(void *connection) {
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    picket_record_rollback(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, connection);
     jni_interface environment =
-        picket_is_dropped_commit(connection, picket_find_copy(__builtin_return_address(0)))
-            ? get_environment()
-            : NULL;
+        picket_is_dropped_commit(connection, slots) ? get_environment() : NULL;
     void *class = environment != NULL ? find_class(environment, "java/sql/SQLException") : NULL;
     if (class != NULL) { // Otherwise another exception is pending.
         CALL_JNI(int, THROW_NEW_INDEX, void *, const char *)

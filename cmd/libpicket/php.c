@@ -80,12 +80,14 @@ static void check_statement(void *statement) {
     CALL_HOST(void, "zval_ptr_dtor", (php_value *))(&error_info);
 }
 
-static bool is_in_fetch_all(void) {
+static bool is_in_statement_method(const char *method_name) {
     const char *name = CALL_HOST(const char *, "get_active_function_name", (void))();
-    return name != NULL && strcmp(name, "fetchAll") == 0 &&
+    return name != NULL && strcmp(name, method_name) == 0 &&
            strcmp(CALL_HOST(const char *, "get_active_class_name", (const char **))(NULL),
                   "PDOStatement") == 0;
 }
+
+static bool is_in_fetch_all(void) { return is_in_statement_method("fetchAll"); }
 
 static void execute_and_check(php_frame *frame, php_value *result) {
     next_executor(frame, result);
@@ -114,6 +116,16 @@ static void check_unhooked_fetch(void) {
     }
 }
 
+// After execute() has thrown for the commit of the previous execution, the new one must not run.
+static int interrupt_execution(unsigned event, void *connection, void *statement, void *text) {
+    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, record_statement_end);
+    if (is_in_statement_method("execute")) {
+        ((void (*)(sqlite3 *))slots[SLOT_interrupt])(connection);
+    }
+    return 0;
+}
+
 // PDO also ignores the commit of a statement with unread rows, as after fetchColumn(). At the end
 // of the script nothing can catch an exception, which would then unwind SQLite's frames.
 static void handle_rollback(void *connection) {
@@ -121,6 +133,9 @@ static void handle_rollback(void *connection) {
     if (CALL_HOST(bool, "zend_is_executing", (void))() &&
         picket_is_dropped_commit(connection, slots)) {
         throw_error(DROPPED_COMMIT_MESSAGE);
+        if (is_in_statement_method("execute")) {
+            picket_set_trace_callback(connection, slots, ABI_TRACE_STMT, interrupt_execution);
+        }
     } else if (picket_has_database(connection, slots)) {
         check_unhooked_fetch();
     }

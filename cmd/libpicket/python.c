@@ -22,6 +22,8 @@
 #define FAST_ARGUMENTS (self, values, count)
 #define FAST_KEYWORDS_PARAMETERS (void *self, void **values, ptrdiff_t count, void *names)
 #define FAST_KEYWORDS_ARGUMENTS (self, values, count, names)
+#define CLASS_PARAMETERS (void *self, void *class, void **values, size_t count, void *names)
+#define CLASS_ARGUMENTS (self, class, values, count, names)
 #define TUPLE_PARAMETERS (void *self, void *values)
 #define TUPLE_ARGUMENTS (self, values)
 #define TUPLE_KEYWORDS_PARAMETERS (void *self, void *values, void *keywords)
@@ -161,6 +163,14 @@ DEFINE_WRAPPER(close_connection, NOARGS) {
         return NULL;
     }
     return picket_check_commit(result, has_failed ? ABI_IOERR : ABI_OK, UNREPORTED_FAILURE_MESSAGE);
+}
+
+DEFINE_WRAPPER(set_trace_callback, CLASS) {
+    void *result = CALL_ORIGINAL(set_trace_callback, CLASS);
+    if (result != NULL) {
+        picket_restore_python_watch(self);
+    }
+    return result;
 }
 
 // The setters of these attributes can commit, and succeed without a transaction.
@@ -393,6 +403,8 @@ static int wrap_methods(void *unused) {
         wrap_setter("isolation_level", set_isolation_level, &original_set_isolation_level);
         wrap_setter("autocommit", set_autocommit, &original_set_autocommit);
         WRAP_METHOD("Connection", "commit", METH_NOARGS, commit_connection);
+        WRAP_METHOD("Connection", "set_trace_callback", METH_METHOD | METH_FASTCALL | METH_KEYWORDS,
+                    set_trace_callback);
         WRAP_METHOD("Connection", "__exit__", METH_FASTCALL, exit_connection);
         WRAP_METHOD("Connection", "blobopen", METH_FASTCALL | METH_KEYWORDS, open_blob);
         WRAP_METHOD("Connection", "execute", METH_FASTCALL, execute_on_connection);

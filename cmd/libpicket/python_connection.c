@@ -319,6 +319,8 @@ static void record_unreported_failure(sqlite3 *handle) {
 // Records a failed commit whose result Python ignores, for the current call or a later one.
 static void handle_rollback(void *handle) {
     if (!is_autocommit(handle)) {
+        const abi_function *slots = module_slots;
+        picket_record_rollback(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, handle);
         return;
     }
     picket_notify_owner_of_rollback(handle);
@@ -429,7 +431,7 @@ bool picket_is_connection_idle(void *connection) {
 }
 
 static int has_uncommitted_blob(sqlite3 *handle, const void *unused) {
-    return is_autocommit(handle) && picket_has_uncommitted_write(handle, module_slots) &&
+    return is_autocommit(handle) && picket_has_uncommitted_change(handle, module_slots) &&
            has_pending_write(handle, is_blob);
 }
 
@@ -477,6 +479,18 @@ void picket_announce_python_statement(void *connection, const char *sql) {
     announcement next = {sql, autocommit == FIND_HOST_SYMBOL("_Py_FalseStruct")};
     release_object(autocommit);
     inspect_connection(connection, announce_statement, &next, INSPECT_WITHOUT_GIL);
+}
+
+static int restore_failure_watch(sqlite3 *handle, const void *unused) {
+    const abi_function *slots = module_slots;
+    picket_restore_failure_watch(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, handle);
+    return ABI_OK;
+}
+
+void picket_restore_python_watch(void *connection) {
+    if (picket_failed_transaction_count > 0) {
+        inspect_connection(connection, restore_failure_watch, NULL, INSPECT_WITH_GIL);
+    }
 }
 
 // Calls

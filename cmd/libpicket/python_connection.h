@@ -80,6 +80,9 @@ bool picket_take_hidden_rollback(void *connection);
 // commit() and rollback(), so a write before one of those would commit alone.
 void picket_announce_python_statement(void *connection, const char *sql);
 
+// Calls picket_restore_failure_watch.
+void picket_restore_python_watch(void *connection);
+
 // These enclose Connection.close, which frees the handle without the GIL.
 sqlite3 *picket_begin_close(void *connection);
 void picket_end_close(void *connection, sqlite3 *handle);

@@ -9,7 +9,7 @@
 #include "host.h"
 
 enum { METH_VARARGS = 0x1, METH_KEYWORDS = 0x2, METH_NOARGS = 0x4, METH_O = 0x8 };
-enum { METH_FASTCALL = 0x80 };
+enum { METH_FASTCALL = 0x80, METH_METHOD = 0x200 };
 // The indexes of tp_iternext, tp_methods, tp_members and tp_getset after a type's object header.
 enum { ITERNEXT_FIELD_INDEX = 26, METHODS_FIELD_INDEX, MEMBERS_FIELD_INDEX, GETSET_FIELD_INDEX };
 

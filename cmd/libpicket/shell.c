@@ -23,6 +23,9 @@ bool picket_is_shell(void) { return is_shell; }
 // only evidence. A line stays in the buffer of a line-buffered stream after it has been written.
 static char error_line[8192];
 
+// A read has failed, and error_line will show whether the shell has reported that.
+static bool has_unchecked_failure;
+
 static int find_shell_function(void *is_found, int column_count, char **values, char **names) {
     *(bool *)is_found |= values != NULL && strcmp(values[0], "shell_add_schema") == 0;
     return ABI_OK;
@@ -66,6 +69,7 @@ bool picket_detect_shell(sqlite3 *loader, const abi_function *slots) {
 bool picket_take_failed_open(void) {
     flockfile(stderr);
     fflush(stderr);
+    has_unchecked_failure &= error_line[0] == '\0';
     error_line[strcspn(error_line, "\n")] = '\0';
     const char *uri = strstr(error_line, "unable to open database \"file:");
     bool has_failed = uri != NULL && strstr(uri, "vfs=picket") != NULL;
@@ -153,14 +157,12 @@ static bool has_bail_option(void) {
     return is_found;
 }
 
-static bool has_unchecked_failure;
-
 static void handle_failed_read(void) {
     if (!has_reported_failure && has_bail_option()) {
         exit_for_failed_read();
     }
-    has_unchecked_failure = true;
     (void)picket_take_failed_open(); // It clears error_line.
+    has_unchecked_failure = true;
 }
 
 // The shell prints the error of a statement before it prepares the next one, and then obeys .bail,

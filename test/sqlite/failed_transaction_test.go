@@ -88,3 +88,23 @@ func TestFailedTransactionStaysFailed(t *testing.T) {
 		knownbug.ExpectFailure(t, "a program that ignores an error continues in autocommit mode", violation)
 	})
 }
+
+// The transaction's first statement opens the database again, and finds that it is deleted.
+func TestRollbackSucceedsAfterFailedReopen(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		client := cluster.StartClient(harness.Extension, mode+"?reacquire=1")
+		client.MustExecute("PRAGMA journal_mode="+mode, createItems, insertItem)
+		job := openConnection(t, cluster, mode+"?takeover=1")
+		job.executeStatements(insertItem)
+		job.close()
+		cluster.MustRunPicket("db", "delete", mode)
+		_, err := client.Execute(countItems) // It notices the handover.
+		require.Error(t, err)
+		client.MustExecute("BEGIN")
+		_, err = client.Execute(insertItem)
+		require.ErrorContains(t, err, "disk I/O error")
+		client.MustExecute("ROLLBACK")
+	})
+}

@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,7 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // requireInstalledPath returns path, that of a file which .ci/run installs.
@@ -75,8 +79,18 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 			creator := openConnection(t, cluster, database+"?_journal_mode="+strings.TrimPrefix(database, name+"-"))
 			creator.executeStatements(createItems)
 			creator.close()
-			runWithOutages(t, cluster, command[0], command[1:]...)
+			laterRowCount := runWithOutages(t, cluster, command[0], command[1:]...)
 			openConnection(t, cluster, database).expectOutput("SELECT group_concat(value) FROM item", "stored,stored,stored")
+			if !strings.HasPrefix(name, "Python") && !strings.HasSuffix(name, "dlopen") {
+				t.Run("later write", func(t *testing.T) {
+					require.Contains(t, []string{"0", "1"}, laterRowCount)
+					var violation error
+					if laterRowCount == "0" {
+						violation = errors.New("the write has returned before its commit")
+					}
+					knownbug.ExpectFailure(t, "a later write shares the commit of unread RETURNING rows", violation)
+				})
+			}
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestShellReportsFailedReads(t *testing.T) {
@@ -48,6 +49,26 @@ func TestShellReportsFailedReads(t *testing.T) {
 		output, err := runShell(1, countItems+";\n"+countItems+";")
 		require.Error(t, err)
 		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement")
+
+		output, err = runShell(1, countItems+";\n.open file:"+mode+"?vfs=picket\n"+countItems+";")
+		require.Error(t, err)
+		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement and .open")
+
+		t.Run("wrong output", func(t *testing.T) {
+			expectedOutput, err := runShell(0, ".sha3sum")
+			require.NoError(t, err)
+			var violation error
+			for requestNumber := 1; violation == nil; requestNumber++ {
+				output, err := runShell(requestNumber, ".sha3sum")
+				if err == nil {
+					break
+				}
+				if !strings.HasPrefix(expectedOutput, output) {
+					violation = fmt.Errorf("output %q, expected a prefix of %q", output, expectedOutput)
+				}
+			}
+			knownbug.ExpectFailure(t, "without -bail, a dot-command prints wrong output after a failed read", violation)
+		})
 	})
 }
 

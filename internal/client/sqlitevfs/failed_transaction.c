@@ -4,7 +4,6 @@
 // ROLLBACK. So from the failure until the program has ended the transaction, a trace callback sees
 // each statement. docs/design/vfs.md has the rules.
 #include <stdatomic.h>
-#include <string.h>
 
 #include "failure.h"
 #include "glue.h"
@@ -23,14 +22,23 @@ static void end_watch(picket_failed_transaction *failed) {
 
 void picket_forget_failed_transaction(picket_file *file) { end_watch(&file->failed_transaction); }
 
+// Returns false after the last schema. *file is NULL for one that is not on Picket.
+static bool get_file(const abi_routines *sqlite, sqlite3 *connection, int index,
+                     picket_file **file) {
+    const char *schema = sqlite->db_name(connection, index);
+    *file = NULL;
+    if (schema != NULL) {
+        sqlite->file_control(connection, schema, PICKET_FCNTL_FILE, file);
+    }
+    return schema != NULL;
+}
+
 // The record is in the first Picket database of connection that has failed. It may be NULL.
 static picket_failed_transaction *find_record(const abi_routines *sqlite, sqlite3 *connection) {
-    const char *schema;
-    for (int index = 0; picket_failed_transaction_count > 0 &&
-                        (schema = sqlite->db_name(connection, index)) != NULL;
+    picket_file *file;
+    for (int index = 0;
+         picket_failed_transaction_count > 0 && get_file(sqlite, connection, index, &file);
          index++) {
-        picket_file *file = NULL;
-        sqlite->file_control(connection, schema, PICKET_FCNTL_FILE, &file);
         picket_failed_transaction *failed = file != NULL ? &file->failed_transaction : NULL;
         if (failed != NULL && picket_is_trace_hook_installed(&failed->hook)) {
             return failed;
@@ -75,15 +83,25 @@ static bool requires_rollback(const picket_failed_transaction *failed) {
             !failed->is_savepoint_transaction);
 }
 
+static void set_rollback_requirement(picket_failed_transaction *failed, bool is_required) {
+    failed->requires_rollback = is_required;
+    if (failed->has_local_cause && !is_required) {
+        if (failed->state == FAILURE_CONTINUED) {
+            set_autocommit(failed, true);
+        }
+        end_watch(failed); // The connection then behaves as on a local file.
+    }
+}
+
 static void start_statement(picket_failed_transaction *failed, sqlite3_stmt *statement) {
     const abi_routines *sqlite = failed->hook.sqlite;
     picket_statement_kind kind = picket_classify_statement(sqlite->sql(statement));
     resolve_failure(failed, kind);
+    if (failed->state != FAILURE_NONE && picket_host_assumes_transaction != NULL) {
+        set_rollback_requirement(failed, picket_host_assumes_transaction());
+    }
     if (failed->state != FAILURE_ROLLED_BACK && failed->state != FAILURE_CONTINUED) {
         return;
-    }
-    if (picket_host_assumes_transaction != NULL) {
-        failed->requires_rollback = picket_host_assumes_transaction();
     }
     bool needs_savepoint = kind == STATEMENT_RELEASE || kind == STATEMENT_ROLLBACK_TO;
     bool begins_work = kind == STATEMENT_SAVEPOINT || !sqlite->stmt_readonly(statement);
@@ -139,8 +157,13 @@ static int classify_failure(const abi_routines *sqlite, sqlite3 *connection) {
     return kinds & 1u << STATEMENT_RELEASE ? FAILURE_IN_RELEASE : FAILURE_NONE;
 }
 
-// Is for a failure that can make SQLite roll back.
-void picket_record_transaction_failure(picket_file *file) {
+static bool install_hook(picket_file *file) {
+    picket_failed_transaction *failed = &file->failed_transaction;
+    return picket_install_trace_hook(&failed->hook, &file->vfs->sqlite, *file->connection,
+                                     (picket_trace_target){handle_trace_event, failed});
+}
+
+static void start_watch(picket_file *file, bool has_local_cause) {
     const abi_routines *sqlite = &file->vfs->sqlite;
     sqlite3 *connection = *file->connection;
     int state = classify_failure(sqlite, connection);
@@ -149,13 +172,40 @@ void picket_record_transaction_failure(picket_file *file) {
     }
     picket_failed_transaction *failed = &file->failed_transaction;
     end_watch(failed); // During its open or close, find_record cannot see file.
-    if (picket_install_trace_hook(&failed->hook, sqlite, connection,
-                                  (picket_trace_target){handle_trace_event, failed})) {
+    if (install_hook(file)) {
         failed->connection = connection;
         failed->state = state;
         failed->is_savepoint_transaction = picket_has_savepoint_transaction(&failed->hook);
         failed->requires_rollback = false;
+        failed->has_local_cause = has_local_cause;
         picket_failed_transaction_count++;
+    }
+}
+
+// Is for a failure that can make SQLite roll back.
+void picket_record_transaction_failure(picket_file *file) { start_watch(file, false); }
+
+void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection) {
+    // The close of a connection rolls back without a statement.
+    if (find_running_kinds(sqlite, connection) == 0) {
+        return;
+    }
+    picket_file *file;
+    for (int index = 0; get_file(sqlite, connection, index, &file); index++) {
+        if (file != NULL && file->connection != NULL) {
+            start_watch(file, true);
+            return;
+        }
+    }
+}
+
+void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connection) {
+    picket_file *file;
+    for (int index = 0; get_file(sqlite, connection, index, &file); index++) {
+        if (file != NULL && file->failed_transaction.state != FAILURE_NONE &&
+            !picket_is_trace_hook_installed(&file->failed_transaction.hook)) {
+            (void)install_hook(file); // After a failure, find_record ends the watch.
+        }
     }
 }
 
@@ -193,7 +243,7 @@ void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, 
                                bool requires_rollback) {
     picket_failed_transaction *failed = find_record(sqlite, connection);
     if (failed != NULL) {
-        failed->requires_rollback = requires_rollback;
+        set_rollback_requirement(failed, requires_rollback);
         if (sql != NULL || failed->state != FAILURE_IN_RELEASE) {
             resolve_failure(failed, picket_classify_statement(sql));
         }

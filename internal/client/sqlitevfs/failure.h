@@ -19,6 +19,9 @@ extern void (*_Atomic picket_notify_read_failure)(void);
 // statement.
 bool picket_take_restart(abi_file *database);
 
+// Is false only if the write transaction of database has changed no page.
+bool picket_has_changed_database(abi_file *database);
+
 // Is called, unless it is NULL, when the failed first use of an R*Tree rolls back a write
 // transaction of connection. If the statement does not then access that table, it succeeds.
 extern void (*_Atomic picket_notify_hidden_rollback)(sqlite3 *connection);
@@ -29,6 +32,13 @@ extern _Atomic int picket_failed_transaction_count;
 // Reports whether the connector that calls SQLite assumes an open transaction. Each write is then
 // refused until its ROLLBACK. It is NULL if the host's connectors ask SQLite.
 extern bool (*picket_host_assumes_transaction)(void);
+
+// Is for a rollback hook. The VFS sees only the failures of a Picket database itself, but a
+// connector that assumes a transaction needs the same rules after every other rollback by SQLite.
+void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection);
+
+// Follows a change of the application's trace callback, under the mutex of connection.
+void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connection);
 
 // Precedes a connector's own check for an open transaction. sql is its next statement, or NULL if
 // that is unknown. requires_rollback says that the connector assumes an open transaction. The

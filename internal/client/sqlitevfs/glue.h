@@ -65,6 +65,7 @@ typedef struct {
     picket_trace_hook hook;
     bool is_savepoint_transaction;
     bool requires_rollback; // The connector does not notice a rollback by SQLite.
+    bool has_local_cause;   // Such as a temporary file or a conflict. See picket_record_rollback.
     bool is_in_own_statement;
 } picket_failed_transaction;
 

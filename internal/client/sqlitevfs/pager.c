@@ -2,6 +2,7 @@
 #include <stddef.h>
 #include <string.h>
 
+#include "failure.h"
 #include "glue.h"
 
 enum { NAME_PREFIX_SIZE = 4, MAX_ALLOCATION_SIZE = 1 << 20 };
@@ -70,6 +71,11 @@ void picket_enable_locking(picket_file *file) {
 // pager has a write transaction. NULL counts as changed.
 bool picket_has_changes(const sqlite_pager *pager) {
     return pager == NULL || pager->eState != PAGER_WRITER_LOCKED;
+}
+
+bool picket_has_changed_database(abi_file *database) {
+    picket_file *file = picket_unwrap_database(database);
+    return file == NULL || picket_has_changes(picket_get_pager(file));
 }
 
 // Reports whether a rollback would corrupt the file, which has changes and no journal to undo them.

@@ -102,12 +102,36 @@ public class Outages {
         }
     }
 
+    // No call of the VFS fails.
+    static void checkConflict(String url) throws Exception {
+        try (var connection = DriverManager.getConnection(url); var statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            expectFailure(() -> statement.execute("INSERT OR ROLLBACK INTO item VALUES (7, 'failed'), (7, 'failed')"));
+            expectFailure(() -> insertItem(connection, "refused"));
+            connection.rollback();
+            insertItem(connection, "rolled back");
+            connection.rollback();
+        }
+    }
+
+    // Prints how many rows a write beside an unfinished one has stored at its return.
+    static void writeBesideUnreadRows(String url) throws Exception {
+        try (var connection = DriverManager.getConnection(url); var other = DriverManager.getConnection(url);
+                var statement = connection.createStatement(); var query = other.createStatement()) {
+            statement.executeQuery("UPDATE item SET value = 'stored' RETURNING id").next();
+            insertItem(connection, "later");
+            System.out.println(query.executeQuery("SELECT count(*) FROM item WHERE value = 'later'").getInt(1));
+            connection.createStatement().executeUpdate("DELETE FROM item WHERE value = 'later'");
+        }
+    }
+
     public static void main(String[] arguments) throws Exception {
         try (var loader = DriverManager.getConnection("jdbc:sqlite::memory:?enable_load_extension=true")) {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
         }
         checkLockedBegin("jdbc:sqlite:" + arguments[1]);
         checkFailedModeChanges("jdbc:sqlite:" + arguments[1]);
+        checkConflict("jdbc:sqlite:" + arguments[1]);
         try (var pool = new HikariDataSource()) {
             pool.setJdbcUrl("jdbc:sqlite:" + arguments[1]);
             pool.setMaximumPoolSize(1);
@@ -135,5 +159,6 @@ public class Outages {
                 }
             }
         }
+        writeBesideUnreadRows("jdbc:sqlite:" + arguments[1]);
     }
 }

@@ -64,6 +64,16 @@ def write_beside_blob(connection: sqlite3.Connection) -> None:
         blob.close()
 
 
+def commit_beside_blob(connection: sqlite3.Connection) -> None:
+    blob = connection.blobopen("item", "value", 1)
+    connection.execute(PLAIN_INSERT)
+    try:
+        connection.commit()
+    finally:
+        with suppress(sqlite3.Error):
+            blob.close()
+
+
 def drop_blob_and_write(connection: sqlite3.Connection) -> None:
     drop_blob(connection)
     connection.execute("CREATE TEMP TABLE staging(id)")
@@ -276,6 +286,14 @@ def run_writes(name: str, expected_code: int) -> None:
         with closing(open_database(name, write not in WRITES_BESIDE_CURSOR)) as connection:
             code = get_result_code(write, connection)
             assert code == expected_code, f"{write.__name__} on {name} gave result code {code}"
+
+
+def check_commit_beside_blob() -> None:
+    with closing(open_database("refused")) as connection:
+        code = get_result_code(commit_beside_blob, connection)
+        assert code == sqlite3.SQLITE_BUSY, f"a commit beside a blob gave result code {code}"
+    with closing(open_database("accepted")) as connection, connection.blobopen("item", "value", 1) as blob, connection:
+        blob.read()  # The inner block has nothing to commit.
 
 
 def check_lock_conflict() -> None:
@@ -774,6 +792,7 @@ def run_checks() -> None:
     check_last_row_id_in_adapter()
     check_write_is_refused_beside_unknown_cursor()
     check_schema_change_is_no_failure()
+    check_commit_beside_blob()
     for write in [drop_blob, write_beside_blob]:
         print(write.__name__, get_result_code(write, open_database("refused")))
 

@@ -47,4 +47,19 @@ for (const write of [(value) => insert.get(value), readFirstRow, database.transa
   failInOutage(write);
   assert.ok(write("stored").id);
 }
+
+// This prints how many rows a write beside a suspended loop has stored at its return.
+if (loader === "require") {
+  const other = new Database(uri, options);
+  const rows = (function* () {
+    yield* database.prepare("UPDATE item SET value = 'stored' RETURNING id").iterate();
+  })();
+  database.unsafeMode(true);
+  rows.next();
+  insert.all("later");
+  console.log(other.prepare("SELECT count(*) FROM item WHERE value = 'later'").pluck().get());
+  database.prepare("DELETE FROM item WHERE value = 'later'").run();
+  rows.return();
+  other.close();
+}
 database.close();

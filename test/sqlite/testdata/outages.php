@@ -64,3 +64,26 @@ for ($index = 0; $index < 3; $index++) {
     $database->query("INSERT INTO item(value) VALUES ('stored') RETURNING id")->fetchAll();
 }
 $database->commit();
+
+// The commit of the first execution fails within the second call, which must store nothing.
+$database->exec('PRAGMA foreign_keys=ON; CREATE TABLE child(parent REFERENCES item DEFERRABLE INITIALLY DEFERRED)');
+$insert_child = $database->prepare('INSERT INTO child VALUES (?) RETURNING parent');
+$insert_child->execute([-1]);
+try {
+    $insert_child->execute([null]);
+    throw new Exception('execute() has succeeded, expected PDOException');
+} catch (PDOException) {
+    $insert_child->closeCursor();
+}
+$insert_child->execute([null]);
+$insert_child->fetchAll();
+if ($database->query('SELECT count(*) FROM child')->fetchColumn() !== 1) {
+    throw new Exception('the failed execute() has stored a row');
+}
+
+// This prints how many rows a write beside an unfinished one has stored at its return.
+$unfinished = $database->query("UPDATE item SET value = 'stored' RETURNING id");
+$database->exec("INSERT INTO item(value) VALUES ('later')");
+echo (new PDO("sqlite:$argv[1]"))->query("SELECT count(*) FROM item WHERE value = 'later'")->fetchColumn(), "\n";
+$database->exec("DELETE FROM item WHERE value = 'later'");
+$unfinished->closeCursor();

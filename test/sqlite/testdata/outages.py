@@ -4,6 +4,7 @@ Usage: outages.py EXTENSION_PATH URI
 """
 
 import os
+import resource
 import sqlite3
 import sys
 import unittest
@@ -69,13 +70,56 @@ def check_missing_rollback() -> None:
         connection.rollback()
 
 
+def check_replaced_trace_callback() -> None:
+    with closing(open_database(autocommit=False)) as connection:
+        insert_item(connection, "failed")
+        fail_in_outage(connection.commit)
+        statements: list[str] = []
+        connection.set_trace_callback(statements.append)
+        connection.rollback()
+        checker.assertEqual(statements, ["ROLLBACK", "BEGIN"])
+        insert_item(connection, "rolled back")
+        connection.rollback()
+
+
+def fill_temporary_file(connection: sqlite3.Connection) -> None:
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100000, limits[1]))
+    checker.assertRaises(sqlite3.OperationalError, connection.execute, "INSERT INTO staging VALUES (zeroblob(3e7))")
+    resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    checker.assertFalse(connection.in_transaction)
+
+
+def cause_conflict(connection: sqlite3.Connection) -> None:
+    checker.assertRaises(sqlite3.IntegrityError, connection.execute, "INSERT OR ROLLBACK INTO staging VALUES (NULL)")
+
+
+def check_local_failures(is_autocommit_disabled: bool) -> None:
+    """Only a connection with autocommit=False needs a rollback after these. Others behave as on a local file."""
+    for fail in [fill_temporary_file, cause_conflict]:
+        with closing(open_database(**{"autocommit": False} if is_autocommit_disabled else {})) as connection:
+            connection.execute("CREATE TEMP TABLE staging(value NOT NULL)")
+            insert_item(connection, "failed")
+            fail(connection)
+            if is_autocommit_disabled:
+                checker.assertRaises(sqlite3.Error, insert_item, connection, "refused")
+                connection.rollback()
+            else:
+                checker.assertRaises(sqlite3.Error, connection.execute, "ROLLBACK TO missing")
+            insert_item(connection, "rolled back")
+            connection.rollback()
+
+
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(EXTENSION_PATH)
 check_failed_release()
 check_failed_commit()
+check_local_failures(False)
 if hasattr(loader, "autocommit"):
     check_failed_commit(autocommit=False)
     check_missing_rollback()
+    check_replaced_trace_callback()
+    check_local_failures(True)
 else:
     check_failed_commit(isolation_level="IMMEDIATE")

@@ -25,4 +25,14 @@ writes.each do |write|
   end
   write.call("stored") {}
 end
+
+# This prints how many rows a write beside an unfinished one has stored at its return.
+other = SQLite3::Database.new(uri, flags: Open::READWRITE | Open::URI)
+database.prepare("UPDATE item SET value = 'stored' RETURNING id") do |unfinished|
+  unfinished.step
+  database.execute(INSERT, ["later"])
+  puts other.get_first_value("SELECT count(*) FROM item WHERE value = 'later'")
+  database.execute("DELETE FROM item WHERE value = 'later'")
+end
+other.close
 database.close
