@@ -110,6 +110,13 @@ func listMutations() []mutation {
 	}
 }
 
+// listMaskingChecks returns further patches of the mutations with these names. Each removes a second check, which would hide the lack of the first.
+func listMaskingChecks() []mutation {
+	return []mutation{{name: "shard versions of a bulk load", patch: harness.Patch{
+		Path: "internal/node/shardstore/extension.go", Function: "extendDefinedSlots", Statement: "return 0, nil",
+	}}}
+}
+
 // mutationVariable names the one mutation that is active in the result of buildMutatedWorker.
 const mutationVariable = "PICKET_TEST_MUTATION"
 
@@ -131,7 +138,7 @@ func buildMutatedWorker(t *testing.T, mutations []mutation) workerProgram {
 func TestMutations(t *testing.T) {
 	t.Parallel()
 	mutations := slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listLossMutations(), listWatermarkMutations(), listRegistrationMutations(), listRestoreMutations(), listHistoryRuleMutations(), listSwapMutations(), listResizeMutations(), listOmissionMutations(), listOwnershipMutations(), listRebuildMutations(), listDomainMutations(), listLivenessMutations())
-	worker := buildMutatedWorker(t, mutations)
+	worker := buildMutatedWorker(t, slices.Concat(mutations, listMaskingChecks()))
 	for index, removed := range mutations {
 		if slices.ContainsFunc(mutations[:index], func(earlier mutation) bool { return earlier.name == removed.name }) {
 			t.Fatalf("two mutations have the name %q, and would be active together", removed.name)
