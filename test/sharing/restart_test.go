@@ -42,28 +42,31 @@ func TestDrainLetsATransactionWaitForAnotherThread(t *testing.T) {
 
 func TestConnectionWaitsForAnAgentWhoseDirectoryIsDeleted(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, "--lease", "2s")
-	host := cluster.NewHost()
-	busy, idle := host.StartClient(harness.Extension, "orders?share=host"), host.StartClient(harness.Extension, "orders?share=host")
-	idle.MustExecute("CREATE TABLE item(id)", insertItem(1), "PRAGMA busy_timeout=0")
-	busy.MustExecute("PRAGMA journal_mode=WAL", "BEGIN", insertItem(2))
-	firstID := host.FindAgent()
-	require.NoError(t, os.Remove(filepath.Join(host.AgentDirectory, "agent.pid")))
-	waitForReads := sync.OnceValue(func() (err error) {
-		for output := "1"; output == "1" && err == nil; {
-			output, err = idle.Execute(selectItems)
+	runInJournalModes(t, func(t *testing.T, _ *harness.Cluster, host *harness.Host) {
+		busy, idle := host.StartClient(harness.Extension, "orders?share=host"), host.StartClient(harness.Extension, "orders?share=host")
+		idle.MustExecute(waitForLocks, selectItems)
+		busy.MustExecute(waitForLocks, "BEGIN", insertItem(2))
+		firstID := host.FindAgent()
+		require.NoError(t, os.Remove(filepath.Join(host.AgentDirectory, "agent.pid")))
+		waitForChange := sync.OnceValues(func() (output string, err error) {
+			for output = "1"; output == "1" && err == nil; {
+				output, err = idle.Execute(selectItems)
+			}
+			return output, err
+		})
+		go func() { _, _ = waitForChange() }()
+		waitForFlag(t, "a second agent", func() bool { return host.FindAgent() != 0 })
+		// This open fails once the next agent has seen the lease renewed, unless a slow machine has reached the end of the drain.
+		_, _ = host.StartClient(harness.Extension, "orders?share=host&lock_timeout=1500ms").Execute(selectItems)
+		if _, err := busy.Execute("COMMIT"); err != nil {
+			_, _ = busy.Execute("ROLLBACK") // SQLite may have ended the transaction.
+			busy.MustExecute("INSERT OR IGNORE INTO item VALUES (2)")
 		}
-		return err
+		output, err := waitForChange()
+		require.NoError(t, err)
+		require.Equal(t, "1,2", output)
+		require.NotEqual(t, firstID, host.FindAgent())
 	})
-	go func() { _ = waitForReads() }()
-	waitForFlag(t, "a second agent", func() bool { return host.FindAgent() != 0 })
-	// This open fails once the next agent has seen the lease renewed, unless a slow machine has reached the end of the drain.
-	_, _ = host.StartClient(harness.Extension, "orders?share=host&lock_timeout=1500ms").Execute(selectItems)
-	if _, err := busy.Execute("COMMIT"); err != nil {
-		busy.MustExecute("INSERT OR IGNORE INTO item VALUES (2)")
-	}
-	require.NoError(t, waitForReads())
-	require.NotEqual(t, firstID, host.FindAgent())
 }
 
 func TestKilledOpenLeavesOtherConnectionsUsable(t *testing.T) {
