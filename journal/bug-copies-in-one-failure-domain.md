@@ -32,6 +32,7 @@ A group of three gains its fourth member without the limit on moves. With two zo
 
 A model that tested the fix found two new outages. While a cluster gained zones, a group with four members in one zone stopped with its fifth, because no rebalancing runs beside a stopped member.
 The planner now swaps a standby of such a group without a timeout or limit (`TestGroupsWithoutASecondZoneSwapAStandby`). The second is the cost for racks below.
+It also saw `node drain --zone` refused for a failed zone because a drained node of that zone still ran. Only active nodes count now (`TestRunningDrainedNodeDoesNotRefuseTheDrainOfItsZone`).
 
 ## A fence and a batch need not intersect
 

@@ -14,11 +14,13 @@ the log. The database is then damaged as after a lost record, so opens, readers,
 
 Only a record that an open would use counts. One that a checkpoint has passed or a later owner has replaced can stay on a member long after its chunks are gone.
 
+A model that tested the fix saw in the code that a new owner can write during the survey of a group that still has a majority. So the records come from one survey, and the chunks from a second (`TestChunkOfARunningOwnerIsNotLost`).
+
 Comparing chunks in each audit was rejected without a build. Every status would read the indexes from the disks, and only a recovery can lose all copies of a chunk while its group continues.
 
 ## Cost
 
-The survey reads each chunk index above a checkpoint, and the format of that index has moved to package `wire`. The prediction also lists a database whose remaining replicas of a shard are all
+A forced recovery makes one more survey. The survey reads each chunk index above a checkpoint, and the format of that index has moved to package `wire`. The prediction also lists a database whose remaining replicas of a shard are all
 damaged, although repair can combine them if the blocks differ. `db check` decides that after the recovery.
 
 ## Tests

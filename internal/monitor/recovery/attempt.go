@@ -115,7 +115,11 @@ func (a *Attempt) prepareDisks(ctx context.Context, updatePlan func(*placement.M
 	if disks, err = a.surveyParticipants(ctx); err != nil {
 		return nil, err
 	}
-	if err := a.storeRequirements(ctx, computeRequirements(a.baseMap, a.plan, disks)); err != nil {
+	laterDisks, err := a.surveyParticipants(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := a.storeRequirements(ctx, computeRequirements(a.baseMap, a.plan, disks, laterDisks)); err != nil {
 		return nil, fmt.Errorf("store the required LSNs: %w", err)
 	}
 	return disks, nil

@@ -185,14 +185,15 @@ func (e *evidence) hasLostShard(layout placement.Layout, name string, checkpoint
 
 // computeRequirements returns them in name order. It covers the databases of all home groups, because a log may have moved to an
 // affected one. Each LSN was committed when its disk was surveyed, so it is also right for a database whose owner still writes.
-func computeRequirements(clusterMap *placement.Map, p *plan, disks surveys) (requirements []wire.Requirement) {
-	evidenceByName := collectEvidence(clusterMap, disks)
+// A chunk counts as lost only if laterDisks lack it too, because a new owner may have written it during the first survey.
+func computeRequirements(clusterMap *placement.Map, p *plan, disks, laterDisks surveys) (requirements []wire.Requirement) {
+	evidenceByName, laterByName := collectEvidence(clusterMap, disks), collectEvidence(clusterMap, laterDisks)
 	for _, name := range slices.Sorted(maps.Keys(evidenceByName)) {
 		e, home := evidenceByName[name], clusterMap.Groups[clusterMap.Layout.GetLockGroup(name)]
 		requirement := wire.Requirement{Name: name, LSN: e.computeRequiredLSN(home, disks)}
-		// The owners of these logs are fenced, so one survey is exact. A record without its chunks makes the log as useless as a gap does.
-		if requirement.LSN > 0 && e.lacksChunk(e, p.isAffected) {
-			requirement.LSN = max(requirement.LSN, e.findLogEnd()+1)
+		// A record without its chunks makes the log as useless as a gap does.
+		if later := laterByName[name]; requirement.LSN > 0 && later != nil && later.lacksChunk(e, p.isAffected) {
+			requirement.LSN = max(requirement.LSN, later.findLogEnd()+1)
 		}
 		if p.isAffected(home.Index) || home.HasLegacyLoss() {
 			requirement.Epoch = e.computeMinEpoch(requirement.LSN)

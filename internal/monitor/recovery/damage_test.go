@@ -68,7 +68,7 @@ func TestRequirementsAndDamage(t *testing.T) {
 			if test.expectedLSN+test.expectedEpoch > 0 {
 				expected = []wire.Requirement{{Name: testName, LSN: test.expectedLSN, Epoch: test.expectedEpoch}}
 			}
-			require.Equal(t, expected, computeRequirements(clusterMap, &plan{affectedGroups: []placement.GroupIndex{0}}, disks))
+			require.Equal(t, expected, computeRequirements(clusterMap, &plan{affectedGroups: []placement.GroupIndex{0}}, disks, disks))
 			require.Equal(t, test.isDamaged, len(listDamagedNames(clusterMap, disks, disks)) > 0)
 		})
 	}
@@ -107,12 +107,23 @@ func TestPurgedNameIsNotDamagedBySecondRecovery(t *testing.T) {
 	members := []wire.GroupSurvey{purged, purged, purged, {Shards: createShard(30, 1)}}
 	clusterMap, disks := createSingleGroup(members)
 	scope := &plan{affectedGroups: []placement.GroupIndex{0}}
-	first := computeRequirements(clusterMap, scope, disks)
+	first := computeRequirements(clusterMap, scope, disks, disks)
 	require.Len(t, first, 1)
 	require.Zero(t, first[0].LSN)
 	for _, disk := range disks {
 		disk.Groups[0].Logs = []wire.LogSurvey{{State: wire.LockState{Name: testName, Lock: wire.Lock{Epoch: first[0].Epoch}}}}
 	}
-	require.Empty(t, computeRequirements(clusterMap, scope, disks))
+	require.Empty(t, computeRequirements(clusterMap, scope, disks, disks))
 	require.Empty(t, listDamagedNames(clusterMap, disks, disks))
+}
+
+// The first survey has read the chunk's holder before a new owner wrote it, and the record's holder afterwards.
+func TestChunkOfARunningOwnerIsNotLost(t *testing.T) {
+	chunks, scope := []wire.ChunkID{{LSN: 12, Checksum: 1}}, &plan{affectedGroups: []placement.GroupIndex{0}}
+	recordLog, chunkLog := createLog(true, 10, 11, 12), createLog(true, 10, 11, 11)
+	recordLog[0].Ranges[0].OriginEpoch, recordLog[0].IndexedChunks, chunkLog[0].Chunks = 3, chunks, chunks
+	clusterMap, earlier := createSingleGroup([]wire.GroupSurvey{{Logs: recordLog}})
+	_, later := createSingleGroup([]wire.GroupSurvey{{Logs: recordLog}, {Logs: chunkLog}})
+	require.Equal(t, []wire.Requirement{{Name: testName, LSN: 11}}, computeRequirements(clusterMap, scope, earlier, later))
+	require.Equal(t, []wire.Requirement{{Name: testName, LSN: 13}}, computeRequirements(clusterMap, scope, earlier, earlier))
 }

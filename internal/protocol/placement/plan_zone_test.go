@@ -214,3 +214,12 @@ func TestGroupsWithoutASecondZoneSwapAStandby(t *testing.T) {
 	cluster.runPlan()
 	require.Zero(t, countStoppedGroups())
 }
+
+func TestRunningDrainedNodeDoesNotRefuseTheDrainOfItsZone(t *testing.T) {
+	t.Parallel()
+	cluster := newModelWithNodes(t, listZoneNodes(2, 2, 2), 8)
+	cluster.setNode(5, NodeDraining, true)
+	require.Error(t, cluster.current.CheckZoneDrain(5, 6))
+	cluster.setNode(6, NodeActive, false)
+	require.NoError(t, cluster.current.CheckZoneDrain(5, 6))
+}

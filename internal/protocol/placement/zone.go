@@ -97,12 +97,13 @@ func FindCriticalZone(serverZones []string) string {
 	return ""
 }
 
-// CheckZoneDrain refuses a drain of nodes that would leave too few zones, unless all of them are down.
+// CheckZoneDrain refuses a drain of nodes that would leave too few zones, unless all of them are down or already draining.
 func (m *Map) CheckZoneDrain(nodes ...NodeID) error {
+	isInService := func(id NodeID) bool { return m.GetNode(id).IsUp && m.GetNode(id).State != NodeDraining }
 	// A lost node cannot take the place of one of nodes.
 	zones, before := NewZoneTable(m), m.ListEligibleNodes(NodeActive)
 	zoneCount := zones.CountHosts(slices.DeleteFunc(slices.Clone(before), func(id NodeID) bool { return slices.Contains(nodes, id) }))
-	if !m.UsesZones() || zoneCount >= min(ReplicaCount, zones.CountHosts(before)) || !slices.ContainsFunc(nodes, func(id NodeID) bool { return m.GetNode(id).IsUp }) {
+	if !m.UsesZones() || zoneCount >= min(ReplicaCount, zones.CountHosts(before)) || !slices.ContainsFunc(nodes, isInService) {
 		return nil
 	}
 	return fmt.Errorf("draining %s would leave %d zones with nodes, and a cluster with zones needs %d; add a node in zone %q or in a new zone first",
