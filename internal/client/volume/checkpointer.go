@@ -52,6 +52,8 @@ type checkpointer struct {
 	isRequested bool
 	// awaitsGrowth is set while the memtable is too small for a pause to start a checkpoint, so that no timer looks for one.
 	awaitsGrowth bool
+	// discardedLSN is that of the last early chunks that were discarded. Members keep them until a checkpoint reaches it.
+	discardedLSN uint64
 	lastError    error
 	// finished is closed and replaced at the end of each attempt.
 	finished chan struct{}
@@ -96,7 +98,12 @@ func (c *checkpointer) isDueLocked() bool {
 	memtable, threshold := &c.state.memtable, c.getThreshold()
 	maxSize := threshold * 3 / 2
 	minSize := min(max(threshold/2, c.recoveredSize), maxSize)
-	return memtable.chunkedBlockCount > 0 || float64(memtable.memorySize-minSize) > c.thresholdFraction*float64(maxSize-minSize)
+	canFreeChunks := c.hasDiscardedChunksLocked() && memtable.head.LSN >= c.discardedLSN
+	return canFreeChunks || memtable.chunkedBlockCount > 0 || float64(memtable.memorySize-minSize) > c.thresholdFraction*float64(maxSize-minSize)
+}
+
+func (c *checkpointer) hasDiscardedChunksLocked() bool {
+	return c.discardedLSN > c.state.memtable.checkpoint.LSN
 }
 
 // notifyRecordLocked is called after a record joins the memtable. It wakes the goroutine at most three times per checkpoint.

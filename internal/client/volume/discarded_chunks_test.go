@@ -1,11 +1,10 @@
 package volume
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 
-	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // Each small commit gives the next transaction a new LSN. No timer fires.
@@ -19,11 +18,23 @@ func TestCommitsBetweenRollbacksFreeDiscardedChunks(t *testing.T) {
 			transaction.Rollback()
 			commitBytes(t, v, []byte{byte(seed + 1)}, 0)
 			synctest.Wait()
+			if count := len(cluster.chunks); count > 0 {
+				t.Fatalf("%d chunks remain after commit %d, expected 0", count, seed)
+			}
 		}
-		var violation error
-		if count := len(cluster.chunks); count > 0 {
-			violation = fmt.Errorf("%d chunks remain, expected 0", count)
+	})
+}
+
+func TestDiscardedChunksDelayEarlyUploadsUntilCheckpoint(t *testing.T) {
+	runWithVolume(t, getPreuploadLimits(), func(t *testing.T, cluster *modelCluster, v *Volume) {
+		cluster.update(func() { cluster.checkPart = func([]byte) error { return wire.StatusOverloaded } })
+		for seed := range uint64(3) {
+			transaction, chunkCount := beginLargeTransaction(t, cluster, v, generateBytes(seed, largeTransactionSize))
+			if (chunkCount > 0) != (seed == 0) {
+				t.Errorf("transaction %d uploaded %d chunks, expected chunks only from the first", seed, chunkCount)
+			}
+			transaction.Rollback()
+			commitBytes(t, v, []byte{byte(seed + 1)}, 0)
 		}
-		knownbug.ExpectFailure(t, "discarded chunks start no checkpoint", violation)
 	})
 }

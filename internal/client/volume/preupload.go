@@ -19,7 +19,7 @@ const maxInvalidatedRatio = 4
 // have not been written since. An earlier failure only leaves its blocks to the commit.
 //
 // Members keep a chunk that no record indexes until a checkpoint passes its
-// LSN. So only one transaction per LSN uploads early, however many roll back.
+// LSN. So after a rollback no transaction uploads early until that checkpoint.
 type preuploader struct {
 	committer *committer
 	// usedLSN is that of the last early chunks.
@@ -68,7 +68,7 @@ func (p *preuploader) admitUploads() bool {
 		return p.ctx.Err() == nil && p.invalidatedCount*maxInvalidatedRatio <= len(p.chunks)
 	}
 	c.state.mutex.Lock()
-	lsn, hasCapacity := c.state.memtable.head.LSN+1, c.checkpointer.hasCapacityLocked(false)
+	lsn, hasCapacity := c.state.memtable.head.LSN+1, c.checkpointer.hasCapacityLocked(false) && !c.checkpointer.hasDiscardedChunksLocked()
 	c.state.mutex.Unlock()
 	if lsn == p.usedLSN || !hasCapacity {
 		return false
@@ -149,5 +149,12 @@ func (p *preuploader) stopUploads() error {
 
 func (p *preuploader) reset() {
 	_ = p.stopUploads() // The chunks are discarded.
+	if c := p.committer; len(p.chunks) > 0 {
+		c.state.mutex.Lock()
+		if c.state.memtable.head.LSN < p.usedLSN {
+			c.checkpointer.discardedLSN = p.usedLSN
+		}
+		c.state.mutex.Unlock()
+	}
 	p.chunks, p.invalidatedCount = nil, 0
 }

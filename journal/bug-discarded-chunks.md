@@ -1,0 +1,13 @@
+# Retries at a size limit filled the disks
+
+**Found by** a model that tested heavy use by several tenants. A job failed at its size limit, made a small commit, and retried. Each attempt added 42 MiB on every node.
+
+**Cause.** Members free a chunk when a checkpoint passes its LSN. Each small commit allowed early uploads at a new LSN, and discarded chunks did not make a checkpoint due.
+
+**Fix.** After a rollback no transaction uploads early until a checkpoint has passed the discarded chunks, and the next commit makes that checkpoint due.
+
+**Still open.** Without a later commit or open, the chunks of that one transaction stay. A rollback could append an empty record, but its outcome can be unknown, and it does not help after a kill. A member cannot drop the chunks alone, because a record that it lacks may index them. Neither was built.
+
+**Cost.** One checkpoint after each such rollback. A large transaction that starts before it uploads later.
+
+**Tests.** `TestCommitsBetweenRollbacksFreeDiscardedChunks` and `TestDiscardedChunksDelayEarlyUploadsUntilCheckpoint`. `TestEndOfOwnerFreesChunksOfUncommittedTransaction` shows the open part.
