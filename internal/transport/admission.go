@@ -3,8 +3,6 @@ package transport
 import (
 	"crypto/tls"
 	"net"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -15,11 +13,7 @@ const (
 )
 
 // getHandshakeLimit keeps peers without a certificate from taking more than an eighth of the process's descriptors.
-func getHandshakeLimit() int {
-	var limit unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid argument.
-	return int(min(max(limit.Cur/8, 1), maxHandshakeCount))
-}
+func getHandshakeLimit() int { return min(max(getDescriptorLimit()/8, 1), maxHandshakeCount) }
 
 // handshakeSource groups unauthenticated connections, so that neither another host's connections
 // nor the silent ones of its own host displace a handshake in progress.

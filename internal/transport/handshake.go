@@ -86,6 +86,9 @@ func (l *link) requestClass(class TrafficClass, revocations RevocationList) erro
 	if echoedClass == revokedClass {
 		return errRevoked
 	}
+	if echoedClass == refusedClass {
+		return errTooManyConnections
+	}
 	if err == nil && echoedClass != class {
 		err = fmt.Errorf("server confirmed traffic class %d, expected %d", echoedClass, class)
 	}

@@ -1,7 +1,6 @@
 package transport_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -27,13 +26,22 @@ func TestConnectionsOfOneIdentityLeaveDescriptors(t *testing.T) {
 	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
 
 	tlsConfig := f.createTLS(clientPeer)
-	violation := errors.New("one identity has a connection for each descriptor of the server")
-	for range descriptorLimit {
-		if f.callServer(f.createClientWithTLS(tlsConfig), endpoint) != nil {
-			violation = nil
-		}
+	var clients []*transport.Client
+	for range descriptorLimit * 2 / 5 {
+		clients = append(clients, f.createClientWithTLS(tlsConfig))
+		require.NoError(t, f.callServer(clients[len(clients)-1], endpoint))
 	}
-	knownbug.ExpectFailure(t, "one certificate takes all descriptors of a server", violation)
+	refused := f.createClientWithTLS(tlsConfig)
+	require.ErrorContains(t, f.callServer(refused, endpoint), "too many connections with this certificate's identity")
+	require.NoError(t, f.callServer(clients[0], endpoint), "an existing connection")
+	clients[0].Close()
+	waitUntil(t, "the refused client has the closed connection's share", func() bool { return f.callServer(refused, endpoint) == nil })
+
+	require.NoError(t, f.callServer(f.createClientWithTLS(f.createTLS(transport.Peer{Role: transport.RoleClient, Name: "other"})), endpoint))
+	nodeTLS := f.createTLS(nodePeer)
+	for range descriptorLimit / 2 {
+		require.NoError(t, f.callServer(f.createClientWithTLS(nodeTLS), endpoint), "a server has no limit")
+	}
 }
 
 // docs/operations.md allows 256 MiB for all connections and buffers of a node.
@@ -49,7 +57,8 @@ func TestUnansweredRequestsTakeBoundedMemory(t *testing.T) {
 		client.SetCallTimeout(time.Hour)
 		for range requestCount {
 			select {
-			case <-startCall(client, endpoint, transport.ClassBulk, request):
+			case err := <-startCall(client, endpoint, transport.ClassBulk, request):
+				require.Error(t, err, "the handler answers no request")
 			case <-requests:
 				heldMiB++
 			case <-time.After(testTimeout):

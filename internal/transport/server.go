@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/quota"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -33,6 +34,8 @@ type Server struct {
 	revocations RevocationList
 	handshakes  *evictionSet[handshakeSource, net.Conn]
 	frameBudget *frameBudget
+	// clientConnections counts the connections of RoleClient by identity.
+	clientConnections *quota.Pool[string]
 
 	counters                                          trafficCounters
 	acceptedCount, rejectedCount, invalidRequestCount atomic.Uint64
@@ -55,6 +58,8 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 		revocations: noRevocations{},
 		handshakes:  newEvictionSet[handshakeSource, net.Conn](getHandshakeLimit()),
 		frameBudget: newFrameBudget(),
+
+		clientConnections: quota.NewPool[string](getClientConnectionLimit()),
 	}
 	s.tlsConfig.GetConfigForClient = s.recordClientHello
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -141,14 +146,24 @@ func (s *Server) establishConnection(connection net.Conn) {
 	}
 }
 
-func (s *Server) acceptLink(connection net.Conn) error {
+func (s *Server) acceptLink(connection net.Conn) (err error) {
 	accepted := link{socket: &socket{Conn: connection, counters: &s.counters, maxHandshakeSize: maxClientHandshakeSize}}
 	accepted.session = tls.Server(accepted.socket, s.tlsConfig)
 	peer, class, err := accepted.acceptClass()
-	if err == nil {
-		err = s.confirmClass(accepted, peer, class)
-	}
 	if err != nil {
+		return fmt.Errorf("handshake: %w", err)
+	}
+	releaseQuota, err := s.acquireConnection(peer)
+	if err != nil {
+		_, _ = accepted.session.Write([]byte{refusedClass}) // The connection is closed in either case.
+		return err
+	}
+	defer func() {
+		if err != nil {
+			releaseQuota()
+		}
+	}()
+	if err := s.confirmClass(accepted, peer, class); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	group := s.classes[class]
@@ -157,6 +172,7 @@ func (s *Server) acceptLink(connection net.Conn) error {
 	}
 	s.acceptedCount.Add(1)
 	established := newServerConnection(s, class, peer, connection.RemoteAddr())
+	established.releaseQuota = releaseQuota
 	// The revocations precede every reply, so a node has them before its first map.
 	established.queueRevocations()
 	if err := group.attachStream(&established.stream, accepted); err != nil {

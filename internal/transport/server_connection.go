@@ -24,6 +24,8 @@ type serverConnection struct {
 	account           frameAccount
 	address           net.Addr
 	maxActiveRequests int64
+	// releaseQuota is the result of Server.acquireConnection.
+	releaseQuota func()
 	// activeCount and activeSize measure the requests that have no reply yet.
 	activeCount, activeSize atomic.Int64
 }
@@ -87,6 +89,7 @@ func (c *serverConnection) handleReadError(err error) {
 
 func (c *serverConnection) handleClose(err error) {
 	c.account.closeAccount()
+	c.releaseQuota()
 	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
 		c.server.logFailure("closed a connection", c.address, err)
 	}

@@ -15,7 +15,7 @@ const (
 
 // layers lists every package of internal/. A package imports only from the layers before its own.
 var layers = [][]string{
-	{"platform/blocking", "platform/channels", "platform/clock", "platform/coroutine", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/observable", "platform/panics", "platform/sharedmemory", "platform/paths", "platform/release", "platform/prefetch", "platform/sysmemory", "client/engineabi", "client/spillfile", "client/timing"},
+	{"platform/blocking", "platform/channels", "platform/quota", "platform/clock", "platform/coroutine", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/observable", "platform/panics", "platform/sharedmemory", "platform/paths", "platform/release", "platform/prefetch", "platform/sysmemory", "client/engineabi", "client/spillfile", "client/timing"},
 	{"node/readcache", "protocol/servertiming", "platform/disk", "platform/dutycycle", "protocol/placement", "admin/sqlitefile", "backup/bucket"},
 	{"protocol/delta", "protocol/delta/deltatest", "platform/disk/memdisk", "client/blockcache", "client/blockset", "client/btree", "client/pagestore", "protocol/wire", "node/wal"},
 	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestLogGrowsAgainAfterLackOfDescriptors(t *testing.T) {
@@ -33,7 +32,7 @@ func TestLogGrowsAgainAfterLackOfDescriptors(t *testing.T) {
 			require.Positive(t, failureCount.Load())
 			fileSystem.SetFaultHook(nil)
 			waitUntilIdle()
-			knownbug.ExpectFailure(t, "a lack of descriptors stops a log", log.tryCommitVersion(keyCount, 1500))
+			require.NoError(t, log.tryCommitVersion(keyCount, 1500))
 		})
 	}
 }

@@ -137,7 +137,10 @@ func (l *Log) maintainSegments() error {
 			return err
 		}
 		if missingCount > 0 && len(l.pool.files) == 0 {
-			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); err != nil && !durable.IsDiskFullError(err) {
+			// Without descriptors the log cannot grow either, so it counts as full until a retry succeeds.
+			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); disk.IsDescriptorShortage(err) {
+				l.options.Logger.Warn("the log has no descriptor for a new file: raise RLIMIT_NOFILE (ulimit -n)", "error", err)
+			} else if err != nil && !durable.IsDiskFullError(err) {
 				return err
 			}
 		}

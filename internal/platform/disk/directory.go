@@ -110,7 +110,7 @@ func (d *Directory) OpenFile(path string, flags OpenFlags) (File, error) {
 	}
 	err := open()
 	// A reader fails at once, because another replica can serve it.
-	if isDescriptorShortage(err) && flags&(OpenCreate|OpenDirect) != 0 {
+	if IsDescriptorShortage(err) && flags&(OpenCreate|OpenDirect) != 0 {
 		err = retryWithoutDescriptor(open)
 	}
 	if err != nil {
@@ -146,14 +146,15 @@ func retryInterrupted(call func() error) error {
 	}
 }
 
-func isDescriptorShortage(err error) bool {
+// IsDescriptorShortage reports whether err says that the process or the kernel has no free file descriptor.
+func IsDescriptorShortage(err error) bool {
 	return errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE)
 }
 
 // retryWithoutDescriptor repeats call while it finds no free descriptor, because its failure would stop the node.
 func retryWithoutDescriptor(call func() error) error {
 	for deadline := time.Now().Add(descriptorTimeout); ; time.Sleep(descriptorRetryDelay) {
-		if err := call(); !isDescriptorShortage(err) || time.Now().After(deadline) {
+		if err := call(); !IsDescriptorShortage(err) || time.Now().After(deadline) {
 			return err
 		}
 	}
