@@ -30,6 +30,9 @@ func (m *Monitor) HandleRequest(peer *transport.Peer, request wire.Message, resp
 		}
 	}
 	m.mutex.Unlock()
+	if update, isUpdate := body.(*wire.MapUpdate); isUpdate {
+		body = peer.RestrictMapUpdate(update)
+	}
 	if body != nil || err != nil {
 		command.sendReply(mapVersion, body, err)
 	}

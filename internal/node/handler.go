@@ -114,7 +114,8 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.GetLatencies:
 		c.queueReply(new(n.getLatencies()), nil)
 	case *wire.GetMap:
-		c.queueReply(n.createMapUpdate(request))
+		update, err := n.createMapUpdate(request)
+		c.queueReply(peer.RestrictMapUpdate(update), err)
 	case *wire.ListShards:
 		c.replyInBackground(func() (list wire.Message, err error) {
 			if err := n.checkRequester(peer, request.BootID, wire.StatusStaleGeneration); err != nil {
@@ -148,7 +149,7 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 	case *wire.FinishTakeover:
 		return nil, n.finishTakeover(request)
 	case *wire.PinShard:
-		return n.pinShard(request)
+		return n.pinShard(peer, request)
 	case *wire.ReadPinnedBlocks:
 		return n.readPinnedBlocks(request)
 	case *wire.ListChecksums:

@@ -5,17 +5,18 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // pinShard needs no generation, like a read: the versions decide whether a replica may answer.
-func (n *Node) pinShard(request *wire.PinShard) (wire.Message, error) {
+func (n *Node) pinShard(peer *transport.Peer, request *wire.PinShard) (wire.Message, error) {
 	if err := n.checkShardReads(); err != nil {
 		return nil, err
 	}
 	key, timeout := shardstore.Key{Name: request.Name, Shard: request.Shard}, n.clusterMap.Load().LeaseDuration
 	switch request.Action {
 	case wire.PinCreate:
-		version, err := n.shards.CreatePin(key, request.PinID, timeout)
+		version, err := n.shards.CreatePin(key, request.PinID, peer.GetURI().String(), timeout)
 		return &version, err
 	case wire.PinRenew:
 		return nil, n.shards.RenewPin(key, request.PinID, timeout)

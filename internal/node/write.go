@@ -90,6 +90,7 @@ func (n *Node) writeChunk(request *wire.WriteChunk) error {
 	if err := checkGuard(); err != nil {
 		return err
 	}
+	n.shards.ReclaimPinnedSpace(uint64(len(request.Payload)))
 	if err := database.PutChunk(request.ID, request.Payload); err != nil {
 		return err
 	}

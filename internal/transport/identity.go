@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // A certificate states its Peer in one subject alternative name:
@@ -36,6 +37,16 @@ func (p *Peer) CanAccess(name string) bool {
 // CanAccessSome reports whether p may use any name that starts with namePrefix.
 func (p *Peer) CanAccessSome(namePrefix string) bool {
 	return strings.HasPrefix(p.NamePrefix, namePrefix) || p.CanAccess(namePrefix)
+}
+
+// RestrictMapUpdate returns reply, which may be nil, without the limits that apply to no database of p. It does not modify reply.
+func (p *Peer) RestrictMapUpdate(reply *wire.MapUpdate) *wire.MapUpdate {
+	if reply == nil || p.NamePrefix == "" || len(reply.Update.Limits.Rows) == 0 {
+		return reply
+	}
+	restricted := &wire.MapUpdate{Update: reply.Update}
+	restricted.Update.Limits = reply.Update.Limits.SelectRows(p.CanAccessSome)
+	return restricted
 }
 
 func (p *Peer) endsWithSeparator() bool {

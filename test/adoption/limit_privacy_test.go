@@ -1,12 +1,13 @@
 package adoption
 
 import (
-	"fmt"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 func TestCertificateSeesOnlyItsOwnLimits(t *testing.T) {
@@ -16,9 +17,16 @@ func TestCertificateSeesOnlyItsOwnLimits(t *testing.T) {
 	for _, prefix := range []string{"other/", "tenants/", "tenants/1/large", "tenants/10"} {
 		cluster.MustRunPicket("limit", "set", prefix, "--max-size", "1MiB")
 	}
-	var violation error
-	if output := string(cluster.MustRunPicket("limit", "list", "--config", filepath.Join(cluster.Directory, "tenant.json"))); strings.Contains(output, "other/") {
-		violation = fmt.Errorf("the list has a foreign prefix: %s", output)
-	}
-	knownbug.ExpectFailure(t, "a certificate lists the prefixes of other tenants", violation)
+	configPath := filepath.Join(cluster.Directory, "tenant.json")
+	require.JSONEq(t, `[{"prefix": "tenants/", "max_size_bytes": 1048576, "max_write_bytes_per_second": 0},
+		{"prefix": "tenants/1/large", "max_size_bytes": 1048576, "max_write_bytes_per_second": 0}]`,
+		string(cluster.MustRunPicket("limit", "list", "--json", "--config", configPath)), "the monitor's reply")
+	require.Contains(t, string(cluster.MustRunPicket("limit", "list")), "other/", "the monitor's cached reply is complete")
+
+	clusterMap := cluster.GetNode(0).FetchMap()
+	reply, err := transport.Fetch[*wire.MapUpdate](t.Context(), cluster.ConnectNetwork(configPath),
+		transport.GetNodeEndpoint(clusterMap.GetNode(1)), transport.ClassControl, &wire.GetMap{})
+	require.NoError(t, err)
+	require.Len(t, clusterMap.Limits.Rows, 4)
+	require.Equal(t, clusterMap.Limits.Rows[1:3], reply.Update.Limits.Rows, "the node's reply")
 }

@@ -39,7 +39,7 @@ func TestReturningReplicaAvoidsItsSuccessor(t *testing.T) {
 		c.commitTo(sourceBlockCount, 0, 1, 2, 3)
 		for changedBlock := range 20 {
 			// Node 3 keeps its shard while it has a pin.
-			_, err := c.nodes[3].store.CreatePin(testKey, uint64(changedBlock+1), time.Minute)
+			_, err := c.nodes[3].store.CreatePin(testKey, uint64(changedBlock+1), "reader", time.Minute)
 			c.requireSuccess(err)
 			c.copyToNode4(changedBlock)
 			previousSize := c.getCounter(3, "repair_pulled_bytes")
@@ -52,7 +52,7 @@ func TestReturningReplicaAvoidsItsSuccessor(t *testing.T) {
 func TestCatchUpFromRebuiltReplicaCopiesOnlyChanges(t *testing.T) {
 	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
 		c.commitTo(sourceBlockCount, 0, 1, 2, 3)
-		_, err := c.nodes[3].store.CreatePin(testKey, 1, time.Minute)
+		_, err := c.nodes[3].store.CreatePin(testKey, 1, "reader", time.Minute)
 		c.requireSuccess(err)
 		c.copyToNode4(1)
 		c.nodes[1].isUnreachable.Store(true)

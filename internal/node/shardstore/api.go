@@ -24,7 +24,7 @@ type ClientInterface interface {
 	ReadBlocks(*wire.ReadBlocks) (*wire.BlockRange, error)
 	ReportCorruption(name string, block uint64)
 
-	CreatePin(key Key, id uint64, timeout time.Duration) (wire.PinnedVersion, error)
+	CreatePin(key Key, id uint64, identity string, timeout time.Duration) (wire.PinnedVersion, error)
 	RenewPin(key Key, id uint64, timeout time.Duration) error
 	ReleasePin(key Key, id uint64)
 	ReadPinnedBlocks(*wire.ReadPinnedBlocks) (*wire.BlockRange, error)

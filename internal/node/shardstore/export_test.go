@@ -44,7 +44,8 @@ func (s *Store) SaveHeader(key Key) (restore func() error) {
 	}
 }
 
-const MaxPinCount = maxPinCount
+// MaxPinCount is the limit of a single identity.
+const MaxPinCount = 1 << 17
 
 const MaxStalledShardCount = maxStalledShardCount
 

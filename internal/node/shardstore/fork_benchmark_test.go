@@ -31,7 +31,7 @@ func BenchmarkFork(b *testing.B) {
 				deltas := delta.AppendWholeBlock(nil, lastBlock, delta.ComputeChecksum(delta.GetSeed(name), lastBlock, zeros), zeros)
 				require.NoError(b, store.WritePart(name, 0, 1, &wire.ShardPart{Target: 1, IsLast: true, BlockCount: lastBlock + 1, Deltas: deltas}))
 				b.StartTimer()
-				_, err := store.CreatePin(shardstore.Key{Name: name}, 0, time.Minute)
+				_, err := store.CreatePin(shardstore.Key{Name: name}, 0, "reader", time.Minute)
 				require.NoError(b, err)
 				part := &wire.ShardPart{Target: 1, BlockCount: lastBlock + 1, Source: wire.ForkSource{Name: name, MaxVersion: 1}}
 				for ; part.Index < 2; part.Index, part.IsLast = part.Index+1, true {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
 
@@ -150,7 +149,7 @@ func (w *window) prepareCopy(pace *pacer) error {
 // checkSpace returns an error if a fold must not take size more bytes. A shard with
 // frozen windows has no way to fold without space, so it may use half of the logs' reserve.
 func (p *pacer) checkSpace(size uint64) error {
-	err := walwire.CheckUnreservedSpace(p.store.fileSystem, size)
+	err := p.store.checkUnreservedSpace(size)
 	if err != nil && p.shard.getHeader().Image != nil {
 		if capacity, available, _ := p.store.fileSystem.GetSpace(); available >= disk.GetReservedSpace(capacity)/2+size {
 			return nil

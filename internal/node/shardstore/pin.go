@@ -5,12 +5,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/quota"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxPinCount limits the pins of a store to about 64 MiB of memory.
-const maxPinCount = 1 << 17
+// maxPinCount limits the pins of a store to about 80 MiB of memory. One identity can have 131,072 of them.
+const maxPinCount = 160 << 10
 
 // pinTable holds the temporary pins. A pin refers to no file: before a part changes
 // a block, the block's content goes to the undo file, where reads at the pin find it.
@@ -21,6 +23,10 @@ type pinTable struct {
 	// versions has those of each shard with a pin, oldest first.
 	versions map[Key][]*pinnedVersion
 	undo     undoFile
+	// quota counts the pins by identity. It is nil before the first pin.
+	quota *quota.Pool[unique.Handle[string]]
+	// reclaimLock serializes ReclaimPinnedSpace. It follows every lock of a shard, and precedes mutex.
+	reclaimLock ioLock
 }
 
 type pinKey struct {
@@ -29,8 +35,9 @@ type pinKey struct {
 }
 
 type pin struct {
-	version *pinnedVersion
-	timer   *time.Timer
+	version  *pinnedVersion
+	timer    *time.Timer
+	identity unique.Handle[string]
 }
 
 // pinnedVersion is shared by the pins between which the shard has not changed.
@@ -49,7 +56,8 @@ func (v *pinnedVersion) getBounds() wire.PinnedVersion {
 }
 
 // CreatePin keeps the current version of a shard readable until timeout has passed, without any I/O. If the pin exists, it is renewed.
-func (s *Store) CreatePin(key Key, id uint64, timeout time.Duration) (wire.PinnedVersion, error) {
+// A new pin counts against the quota of identity, and is refused with wire.StatusOverloaded beyond it.
+func (s *Store) CreatePin(key Key, id uint64, identity string, timeout time.Duration) (wire.PinnedVersion, error) {
 	shard, err := s.getReadableShard(key)
 	if err != nil {
 		return wire.PinnedVersion{}, err
@@ -64,33 +72,31 @@ func (s *Store) CreatePin(key Key, id uint64, timeout time.Duration) (wire.Pinne
 		existing.timer.Reset(timeout)
 		return existing.version.getBounds(), nil
 	}
-	version, err := t.addVersionLocked(key, shard.header.ShardState, shard.countSlots(shard.header.BlockCount))
-	if err != nil {
-		return wire.PinnedVersion{}, err
+	if t.pins == nil {
+		t.pins, t.versions, t.quota = make(map[pinKey]*pin), make(map[Key][]*pinnedVersion), quota.NewPool[unique.Handle[string]](maxPinCount)
 	}
+	holder := unique.Make(identity)
+	if count, isAcquired := t.quota.TryAcquire(holder, 1); !isAcquired {
+		return wire.PinnedVersion{}, fmt.Errorf("%w: %s has %d pins on the node, which is its limit; end some read transactions", wire.StatusOverloaded, identity, count)
+	}
+	version := t.addVersionLocked(key, shard.header.ShardState, shard.countSlots(shard.header.BlockCount))
 	version.pinIDs[id] = true
-	t.pins[pinKey{key, id}] = &pin{version, time.AfterFunc(timeout, func() { s.ReleasePin(key, id) })}
+	t.pins[pinKey{key, id}] = &pin{version, time.AfterFunc(timeout, func() { s.ReleasePin(key, id) }), holder}
 	return version.getBounds(), nil
 }
 
 // addVersionLocked returns the version for another pin of a shard that has state.
-func (t *pinTable) addVersionLocked(key Key, state wire.ShardState, slotCount slot) (*pinnedVersion, error) {
-	if len(t.pins) >= maxPinCount {
-		return nil, fmt.Errorf("%w: the node has %d pins, which is the limit", wire.StatusOverloaded, len(t.pins))
-	}
+func (t *pinTable) addVersionLocked(key Key, state wire.ShardState, slotCount slot) *pinnedVersion {
 	versions := t.versions[key]
 	if count := len(versions); count > 0 && versions[count-1].state == state && len(versions[count-1].savedBlocks) == 0 {
-		return versions[count-1], nil
-	}
-	if t.pins == nil {
-		t.pins, t.versions = make(map[pinKey]*pin), make(map[Key][]*pinnedVersion)
+		return versions[count-1]
 	}
 	version := &pinnedVersion{state: state, slotCount: slotCount, pinIDs: make(map[uint64]bool), savedBlocks: make(map[slot]savedBlock)}
 	if len(versions) > 0 {
 		versions[len(versions)-1].next = version
 	}
 	t.versions[key] = append(versions, version)
-	return version, nil
+	return version
 }
 
 // RenewPin restarts the timeout of a pin. It wraps wire.StatusPinLost if there is no such pin.
@@ -151,6 +157,7 @@ func (t *pinTable) removePinLocked(key Key, id uint64) {
 		return
 	}
 	removed.timer.Stop()
+	t.quota.Release(removed.identity, 1)
 	delete(t.pins, pinKey{key, id})
 	if delete(removed.version.pinIDs, id); len(removed.version.pinIDs) > 0 {
 		return

@@ -1,6 +1,7 @@
 package shardstore_test
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -8,8 +9,8 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestPinsOfOneIdentityLeaveRoomForOthers(t *testing.T) {
@@ -18,11 +19,13 @@ func TestPinsOfOneIdentityLeaveRoomForOthers(t *testing.T) {
 		otherKey := shardstore.Key{Name: "other"}
 		require.NoError(t, r.WritePart(otherKey.Name, otherKey.Shard, 1, &wire.ShardPart{Target: 1, StreamID: 1, IsLast: true}))
 		for id := range uint64(shardstore.MaxPinCount) {
-			_, err := r.CreatePin(testKey, id, pinTimeout)
+			_, err := r.CreatePin(testKey, id, "reader", pinTimeout)
 			require.NoError(t, err)
 		}
-		_, err := r.CreatePin(otherKey, 0, pinTimeout)
-		knownbug.ExpectFailure(t, "one certificate takes all pins of a node", err)
+		_, err := r.CreatePin(otherKey, 0, "reader", pinTimeout)
+		require.ErrorIs(t, err, wire.StatusOverloaded)
+		_, err = r.CreatePin(otherKey, 0, "other reader", pinTimeout)
+		require.NoError(t, err)
 	})
 }
 
@@ -32,13 +35,23 @@ func TestPinsEndBeforeWriteIsRefusedForSpace(t *testing.T) {
 		const blockCount = 2048
 		r, _ := createFilledReplica(t, blockCount)
 		require.NoError(t, r.FoldAll())
-		r.pinVersion()
+		oldPinID := r.pinVersion()
 		require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, &wire.ShardPart{Base: 1, Target: 2, StreamID: 2, IsLast: true, BlockCount: 1}))
 		require.NoError(t, r.FoldAll())
 		require.Greater(t, r.getCounter("shard_pinned_bytes"), uint64(3<<20))
+		newPinID := r.pinVersion()
 		r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
+		// memdisk does not count the space of a file without a name.
+		r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Kind == memdisk.OperationTruncate && strings.HasSuffix(operation.Path, ".undo") {
+				r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes() + 4<<20)
+			}
+			return nil
+		})
 		other := shardtest.NewHistory(shardstore.Key{Name: "other"}, testLayout, 1)
 		other.Commit(48)
-		knownbug.ExpectFailure(t, "the blocks of readers' pins outrank writes on a full disk", other.WriteBatch(r.Store, 0))
+		require.NoError(t, other.WriteBatch(r.Store, 0))
+		require.ErrorIs(t, r.RenewPin(testKey, oldPinID, pinTimeout), wire.StatusPinLost)
+		require.NoError(t, r.RenewPin(testKey, newPinID, pinTimeout), "a pin without saved blocks")
 	})
 }

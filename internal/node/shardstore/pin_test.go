@@ -28,7 +28,7 @@ const pinTimeout = time.Minute
 func (r *replica) pinVersion() uint64 {
 	r.t.Helper()
 	version := r.getState().AppliedLSN
-	_, err := r.CreatePin(testKey, version, pinTimeout)
+	_, err := r.CreatePin(testKey, version, "reader", pinTimeout)
 	require.NoError(r.t, err)
 	return version
 }
@@ -84,7 +84,7 @@ func TestPinLimitRefusesOnlyNewPins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, history := createReplica(t, 48)
 		createPin := func(id uint64) error {
-			_, err := r.CreatePin(testKey, id, pinTimeout)
+			_, err := r.CreatePin(testKey, id, "reader", pinTimeout)
 			return err
 		}
 		for id := range uint64(shardstore.MaxPinCount) {

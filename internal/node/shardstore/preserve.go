@@ -137,13 +137,14 @@ func (s *Store) addSavedBlockLocked(key Key, index slot, saved savedBlock) {
 
 // findLargestShardLocked returns the shard with the most saved blocks, so that one slow reader does not fail the others.
 func (t *pinTable) findLargestShardLocked() Key {
-	countBlocks := func(key Key) (count int) {
-		for _, version := range t.versions[key] {
-			count += len(version.savedBlocks)
-		}
-		return count
+	return slices.MaxFunc(slices.SortedFunc(maps.Keys(t.versions), Key.Compare), func(a, b Key) int { return t.countSavedBlocksLocked(a) - t.countSavedBlocksLocked(b) })
+}
+
+func (t *pinTable) countSavedBlocksLocked(key Key) (count int) {
+	for _, version := range t.versions[key] {
+		count += len(version.savedBlocks)
 	}
-	return slices.MaxFunc(slices.SortedFunc(maps.Keys(t.versions), Key.Compare), func(a, b Key) int { return countBlocks(a) - countBlocks(b) })
+	return count
 }
 
 // readSavedBlock fills content if version has a saved copy of the block in a slot. checksum is 0 if that copy is lost.

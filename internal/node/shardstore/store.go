@@ -171,6 +171,7 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 	}
 	options.setDefaults(capacity)
 	s := &Store{
+		pins:               pinTable{reclaimLock: make(ioLock, 1)},
 		options:            options,
 		fileSystem:         fileSystem,
 		diskCapacity:       int64(capacity),

@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -217,7 +216,7 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 }
 
 // checkSpace returns an error if the disk is too full for a shard to grow.
-func (s *Store) checkSpace() error { return walwire.CheckUnreservedSpace(s.fileSystem, 0) }
+func (s *Store) checkSpace() error { return s.checkUnreservedSpace(0) }
 
 // checkSpaceForBatch is checkSpace, except that commits count as a part of the space that is reserved for logs.
 // Only a checkpoint frees them, so they must not keep it from completing.

@@ -67,6 +67,17 @@ func (t *LimitTable) SearchPrefix(prefix string) (index int, isFound bool) {
 	return slices.BinarySearchFunc(t.Rows, Limit{Prefix: prefix}, compareLimits)
 }
 
+// SelectRows returns a table of the same version with the rows whose prefix isVisible accepts.
+func (t *LimitTable) SelectRows(isVisible func(prefix string) bool) LimitTable {
+	selected := LimitTable{Version: t.Version}
+	for _, row := range t.Rows {
+		if isVisible(row.Prefix) {
+			selected.Rows = append(selected.Rows, row)
+		}
+	}
+	return selected
+}
+
 // FindLimit returns the row with the longest prefix of lockName, or the zero Limit. A snapshot has no limit.
 func (t *LimitTable) FindLimit(lockName string) Limit {
 	if len(t.Rows) == 0 || strings.Contains(lockName, snapshotSeparator) {

@@ -30,7 +30,7 @@ func (h *History) Fork(name string, base uint64) (clone *History, parts []*wire.
 // PinVersion pins the store's version, and returns it. That is also the ID of the pin.
 func (h *History) PinVersion(store shardstore.Interface) (uint64, error) {
 	state, _ := store.GetState(h.Key)
-	_, err := store.CreatePin(h.Key, state.AppliedLSN, time.Hour)
+	_, err := store.CreatePin(h.Key, state.AppliedLSN, "reader", time.Hour)
 	return state.AppliedLSN, err
 }
 
