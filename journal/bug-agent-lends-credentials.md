@@ -18,3 +18,6 @@ A session costs one more round trip to the agent, a TLS handshake with a server 
 The agent cannot see a renewal in another mount namespace until a worker presents it.
 
 `TestReplacedCredentialsEndTheEarlierAccess`, `TestWorkerHasTheAccessOfItsOwnFiles` and `TestRenewalAndRevocationApplyToEachWorkersOwnFiles` show it.
+
+Still open, with and without an agent: an owner that is already running reads its cached pages until its lease ends. `TestRevocationEndsTheCachedReadsOfAnOwner` is the expected failure.
+The fix to try is to renew at once when a server closes a connection, and to end the term when a majority refuses the certificate.

@@ -12,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport/security"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -129,4 +130,24 @@ func TestRevokedCertificateStartsNoWorkerBesideALease(t *testing.T) {
 	host.StartClient(harness.Extension, uri).MustExecute("CREATE TABLE item(id)", selectItems)
 	runClusterCommand(cluster, "revoke", "shop")
 	expectError(t, host.StartClient(harness.Extension, uri), sqlclient.CodeCantOpen, "revoked", selectItems)
+}
+
+func TestRevocationEndsTheCachedReadsOfAnOwner(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, "--lease", "60s"), t.TempDir()
+	runClusterCommand(cluster, "add-client", "shop")
+	host, uri := cluster.NewHost(), createDatabaseURI(t, cluster, directory)
+	installPair(t, readPair(t, cluster, "shop"), directory)
+	owners := []*harness.Client{host.StartClient(harness.Extension, uri), host.StartClient(harness.Extension, strings.Replace(uri, "orders?share=host", "other?share=process", 1))}
+	for _, owner := range owners {
+		owner.MustExecute("CREATE TABLE item(id)", selectItems)
+	}
+	runClusterCommand(cluster, "revoke", "shop")
+	for index, owner := range owners {
+		var violation error
+		if _, err := owner.Execute(selectItems); err == nil {
+			violation = fmt.Errorf("owner %d has read after its revocation", index)
+		}
+		knownbug.ExpectFailure(t, "a revoked owner reads its cache until its lease ends", violation)
+	}
 }
