@@ -55,8 +55,8 @@ A large commit computes a SHA-256 of each chunk for the upload and for the check
 ## A regression of the fix
 
 The first fix failed a hint whenever the stamp could not decide, and relied on a copy from a peer. A model that tested it showed that this needs no collision: a counter that later commits change in place gives
-the same case. With an interrupted copy and both current replicas lost, the hints were the last copy, and the shard stayed unreadable. The union of the hints is right for every version in between, so it needs no such decision.
-It costs one read of all hints for each 4,096 to 8,192 changed blocks. `TestHintsFollowAnUnfinishedCopy` shows it.
+the same case. With an interrupted copy and both current replicas lost, the hints were the last copy, and the shard stayed unreadable. Every copy beside a writer ends in that state too, so a disk replacement copied the shard again and again. The union of the hints is right for every version in between, so it needs no such decision.
+It costs one read of all hints for each 4,096 to 8,192 changed blocks. `TestHintsFollowAnUnfinishedCopy` and `TestHintsFollowACopyBesideAWriter` show it.
 
 ## What remains
 

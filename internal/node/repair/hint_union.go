@@ -59,32 +59,43 @@ func (u *hintUnion) flushBlocks(indexes []uint64) (deltas []byte) {
 func (r *Repairer) mergeHints(ctx context.Context, t *task, base, target, firstBlock, endBlock uint64) (*hintUnion, error) {
 	union := &hintUnion{firstBlock, endBlock, map[uint64]*delta.Union{}, wire.ShardState{AppliedLSN: base}}
 	for union.state.AppliedLSN < target {
-		holder, err := t.hints.findHolder(union.state.AppliedLSN)
-		if err == nil {
-			err = r.visitHintParts(ctx, t.key, holder, union.state.AppliedLSN, func(hint *wire.Hint) error {
-				return r.throttle.runPage(ctx, func() (int, error) { return len(hint.Part.Deltas), union.addPart(hint) })
-			})
-		}
-		if err != nil {
+		if err := r.mergeNextBatch(ctx, t, union); err != nil {
 			return nil, err
 		}
 	}
 	return union, nil
 }
 
-// replayUnion applies all listed hints as one batch. Unlike a single hint, that needs no proof of the version
+// mergeNextBatch asks a further holder only if the previous one has sent no part, because their batches can end at different versions.
+func (r *Repairer) mergeNextBatch(ctx context.Context, t *task, union *hintUnion) (err error) {
+	version := union.state.AppliedLSN
+	for _, holder := range r.listHintHolders(t, version) {
+		hasPart := false
+		err = r.visitHintParts(ctx, t.key, holder, version, func(hint *wire.Hint) error {
+			hasPart = true
+			return r.runHintPage(ctx, holder, hint, func() error { return union.addPart(hint) })
+		})
+		if hasPart {
+			break
+		}
+	}
+	return err
+}
+
+// replayUnion applies the hints up to target as one batch. Unlike a single hint, that needs no proof of the version
 // to which an unfinished transfer has taken a block, because no later hint depends on the result.
-func (r *Repairer) replayUnion(ctx context.Context, t *task) error {
+func (r *Repairer) replayUnion(ctx context.Context, t *task, target uint64) error {
 	transfer := r.store.StartTransfer(t.key)
 	transfer.RequireWholeAddedBlocks()
 	base := transfer.GetRequest().Since
-	target := wire.ComputeReachableVersion(base, t.hints.ranges)
 	for firstBlock := uint64(0); !transfer.IsComplete(); {
 		union, err := r.mergeHints(ctx, t, base, target, firstBlock, math.MaxUint64)
 		if err != nil {
 			return err
 		}
-		if union.state.AppliedLSN != target {
+		if firstBlock == 0 {
+			target = union.state.AppliedLSN // The last batch can end beyond it.
+		} else if union.state.AppliedLSN != target {
 			return fmt.Errorf("%w: the hints end at version %d, expected %d", wire.StatusOutOfSequence, union.state.AppliedLSN, target)
 		}
 		indexes := union.listBlocks()

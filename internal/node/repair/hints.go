@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
@@ -22,15 +21,6 @@ const (
 type hintSources struct {
 	ranges []wire.HintRange
 	nodes  []*placement.Node
-}
-
-// findHolder returns a node whose hints advance a replica from version.
-func (s hintSources) findHolder(version uint64) (*placement.Node, error) {
-	index := slices.IndexFunc(s.ranges, func(listed wire.HintRange) bool { return listed.AdvancesVersion(version) })
-	if index < 0 {
-		return nil, fmt.Errorf("%w: no hint continues version %d", wire.StatusShardBehind, version)
-	}
-	return s.nodes[index], nil
 }
 
 // collectHints returns the hints that the node and its peers have in the group.

@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -112,6 +113,27 @@ func TestStandbyErasesItsCopyOfADeletedDatabase(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Replica 3 has the state in which a copy beside a writer ends, and its peers have the latest version. The hints must save it a second copy.
+func TestHintsFollowACopyBesideAWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, repair.Options{})
+		c.Commit(40)
+		c.CommitCollision(1, 0, 35)
+		c.requireSuccess(c.WriteParts(c.nodes[3].store, c.CreateBatch(0, 200)...))
+		base := c.GetLSN()
+		for value := range uint16(3) {
+			c.CommitCollision(2+value, 0, 35)
+			c.writeHints(c.GetLSN() - 1)
+		}
+		c.requireSuccess(c.WriteParts(c.nodes[3].store, c.CreateBatch(base, 1)[0]))
+		c.requireSuccess(errors.Join(c.WriteBatch(c.nodes[1].store, 0), c.WriteBatch(c.nodes[2].store, 0)))
+		c.setGroup([]placement.NodeID{1, 2, 3, 4}, 0)
+		time.Sleep(time.Minute)
+		c.requireIntactReplicas()
+		require.NotZero(t, c.getCounter(3, "repair_replayed_hints"))
+	})
 }
 
 // Replica 3 has copied the first blocks of the latest version when the other two lose their disks. Each commit has changed the same bytes.

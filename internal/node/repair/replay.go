@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
@@ -24,15 +25,8 @@ func (r *Repairer) needsHints(t *task) bool {
 func (r *Repairer) replayHints(ctx context.Context, t *task) error {
 	for r.needsHints(t) {
 		state, _ := r.store.GetState(t.key)
-		holder, err := t.hints.findHolder(state.AppliedLSN)
-		if err != nil {
-			return err
-		}
-		if err = r.replayBatch(ctx, t.key, holder); errors.Is(err, wire.StatusShardAhead) {
-			err = r.replayUnion(ctx, t)
-		}
-		if err != nil {
-			return fmt.Errorf("replay a hint of %s: %w", holder.ID.GetName(), err)
+		if err := r.replayNextBatch(ctx, t, state.AppliedLSN, wire.ComputeReachableVersion(state.AppliedLSN, t.hints.ranges)); err != nil {
+			return fmt.Errorf("replay the hints after version %d: %w", state.AppliedLSN, err)
 		}
 	}
 	return nil
@@ -58,14 +52,29 @@ func (r *Repairer) rebuildFromHints(ctx context.Context, t *task) error {
 func (r *Repairer) replayMissedBatches(ctx context.Context, t *task) {
 	for !r.isDamaged(t.key) {
 		state, refusedTarget := r.store.GetState(t.key)
-		if state.AppliedLSN >= max(t.version, refusedTarget) || !r.replayNextBatch(ctx, t, state.AppliedLSN) {
+		if state.AppliedLSN >= max(t.version, refusedTarget) || r.replayNextBatch(ctx, t, state.AppliedLSN, math.MaxUint64) != nil {
 			return
 		}
 	}
 }
 
-// replayNextBatch reports whether a hint has advanced the replica from version.
-func (r *Repairer) replayNextBatch(ctx context.Context, t *task, version uint64) bool {
+// replayNextBatch advances the replica from version. If an unfinished transfer makes the next hint
+// ambiguous, it applies the union of the hints up to the version of that transfer's blocks, or up to lastVersion.
+func (r *Repairer) replayNextBatch(ctx context.Context, t *task, version, lastVersion uint64) (failures error) {
+	for _, holder := range r.listHintHolders(t, version) {
+		err := r.replayBatch(ctx, t.key, holder)
+		if state, _ := r.store.GetState(t.key); errors.Is(err, wire.StatusShardAhead) && min(state.MaxWrittenLSN, lastVersion) > state.AppliedLSN {
+			return r.replayUnion(ctx, t, min(state.MaxWrittenLSN, lastVersion))
+		} else if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", holder.ID.GetName(), err))
+	}
+	return failures
+}
+
+// listHintHolders returns the node itself, and the peers that may have a hint that continues version.
+func (r *Repairer) listHintHolders(t *task, version uint64) []*placement.Node {
 	holders := []*placement.Node{{ID: r.options.NodeID}}
 	for index, listed := range t.hints.ranges {
 		// A node whose listed hints end at version may have stored further ones since.
@@ -77,7 +86,7 @@ func (r *Repairer) replayNextBatch(ctx context.Context, t *task, version uint64)
 			}
 		}
 	}
-	return slices.ContainsFunc(holders, func(holder *placement.Node) bool { return r.replayBatch(ctx, t.key, holder) == nil })
+	return holders
 }
 
 // replayBatch applies the parts as a transfer, which unlike a batch needs no current epoch, and may follow an unfinished transfer.
@@ -85,7 +94,13 @@ func (r *Repairer) replayBatch(ctx context.Context, key shardstore.Key, source *
 	transfer := r.store.StartTransfer(key)
 	transfer.RequireWholeAddedBlocks()
 	err := r.visitHintParts(ctx, key, source, transfer.GetRequest().Since, func(hint *wire.Hint) error {
-		return r.applyHint(ctx, transfer, hint, source.ID == r.options.NodeID)
+		return r.runHintPage(ctx, source, hint, func() error {
+			page := &wire.ChangePage{IsLastPage: hint.Part.IsLast, State: getHintState(hint)}
+			if err := r.addNeededDeltas(key, page, hint.Part.Deltas, false); err != nil {
+				return err
+			}
+			return transfer.ApplyPage(page)
+		})
 	})
 	if err == nil {
 		r.replayCount.Add(1)
@@ -118,21 +133,14 @@ func (r *Repairer) visitHintParts(ctx context.Context, key shardstore.Key, sourc
 	return ctx.Err()
 }
 
-// applyHint treats the node's own hints as a later pass, and exempts them from Options.RepairRate: owners add to them until the replay ends.
-func (r *Repairer) applyHint(ctx context.Context, transfer shardstore.Receiver, hint *wire.Hint, isOwn bool) error {
+// runHintPage treats the node's own hints as a later pass, and exempts them from Options.RepairRate: owners add to them until the replay ends.
+func (r *Repairer) runHintPage(ctx context.Context, source *placement.Node, hint *wire.Hint, usePart func() error) error {
 	hintThrottle, fetchedSize := r.laterPassThrottle, 0
-	if !isOwn {
+	if source.ID != r.options.NodeID {
 		hintThrottle, fetchedSize = r.throttle, len(hint.Part.Deltas)
 	}
 	r.replayedBytes.Add(uint64(fetchedSize))
-	return hintThrottle.runPage(ctx, func() (int, error) {
-		page := &wire.ChangePage{IsLastPage: hint.Part.IsLast, State: getHintState(hint)}
-		err := r.addNeededDeltas(shardstore.Key{Name: hint.Name, Shard: hint.Shard}, page, hint.Part.Deltas, false)
-		if err == nil {
-			err = transfer.ApplyPage(page)
-		}
-		return fetchedSize, err
-	})
+	return hintThrottle.runPage(ctx, func() (int, error) { return fetchedSize, usePart() })
 }
 
 func (r *Repairer) fetchHint(ctx context.Context, source *placement.Node, request wire.ReadHint) (*wire.Hint, error) {
