@@ -30,9 +30,9 @@ const (
 	capacity = 256
 )
 
-// generateBlock gives all versions of a block the same XXH3.
+// generateBlock gives each odd version the XXH3 of the next one. Any other two differ throughout.
 func generateBlock(block, version uint64) []byte {
-	content := bytes.Repeat(binary.LittleEndian.AppendUint64(nil, block), blockSize/8)
+	content := bytes.Repeat(binary.LittleEndian.AppendUint64(nil, block<<32|(version+1)/2), blockSize/8)
 	deltatest.SetCollidingFields(content[deltatest.FieldOffset:], uint16(version))
 	return content
 }
