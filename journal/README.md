@@ -114,37 +114,62 @@ Each page records one decision or bug: the problem, the options, the measurement
 ## Bugs
 
 - [Groups still wait after separate `abandon` commands](bug-abandon-commands-do-not-add-up.md)
+- [A commit was read as absent, and appeared later](bug-abandoned-commit-appears-later.md)
+- [Calls beside a stopped or restarted agent outlasted their timeouts](bug-agent-calls-exceed-timeouts.md)
+- [The agent took a lost database back, or ignored `takeover=1`](bug-agent-forgets-lost-takeover.md)
+- [A worker got the access of another certificate](bug-agent-lends-credentials.md)
+- [Connections failed around a restart of the agent, although no other server had the database](bug-agent-restart-fails-connections.md)
 - [The wrong disk was given up or admitted after a loss](bug-awaited-disk-after-a-loss.md)
+- [`backup create` reported "unchanged" after an undo](bug-backup-create-misses-undo.md)
+- [A deleted database stayed in the backup beyond the retention](bug-backup-erasure-is-late.md)
+- [A restart of the backup service left a gap in the log](bug-backup-gap-at-restart.md)
+- [A gap in the backup stayed open far beyond its delay](bug-backup-gap-stays-open.md)
+- [A restart reset the backup's lag, and a hung bucket was healthy](bug-backup-lag-after-restart.md)
+- [One lost reply or unreadable object blocked restores and passes](bug-backup-one-fault-blocks-restores.md)
+- [A prune deleted data that restores needed](bug-backup-prune-deletes-needed-data.md)
+- [A restore omitted snapshots or databases, and succeeded](bug-backup-restore-omits-snapshots.md)
+- [A restore succeeded with an older or a foreign state](bug-backup-restores-wrong-state.md)
+- [A revoked backup service received commits for 9 s](bug-backup-revoked-service.md)
+- [The backup stopped while its metrics stayed good](bug-backup-stops-with-good-metrics.md)
 - [One bad sector kept deleted rows in a node's log](bug-bad-sector-blocks-erasure.md)
 - [One bad sector kept a node from starting](bug-bad-sector-prevents-start.md)
 - [One bad sector in a table page filled a node's disk](bug-bad-table-sector-fills-disk.md)
 - [A broken commit log gave the code of a missing database](bug-broken-log-reported-as-missing.md)
+- [An import committed beyond a new size limit](bug-bulk-load-ignores-new-limit.md)
 - [After a restore of all servers, another import was taken for the lost one](bug-bulk-load-position-omits-content.md)
 - [After a renewal, a process was busy against itself](bug-busy-against-itself-after-renewal.md)
 - [`db check` listed a database that repair was restoring](bug-check-ignores-hints.md)
 - [`db check` listed a name that was being cloned again](bug-check-lists-recreated-clone.md)
 - [`db check` listed nothing for a block that every replica had lost](bug-check-omits-bad-blocks.md)
 - [Reads after a large commit exceeded the memory budget](bug-chunk-reads-exceed-memory.md)
+- [A forged batch could expose a relative's blocks to a clone](bug-clone-reads-blocks-of-relative.md)
 - [A snapshot or clone beside a stopped replica had two copies](bug-clone-with-two-copies.md)
 - [A lost disk hides the commit of a cloned owner](bug-cloned-owner-and-lost-disk.md)
+- [Both copies of a cloned owner got success for an equal commit](bug-clones-commit-equal-change.md)
 - [A host that closed its descriptors after the load hung](bug-closed-descriptors-after-load.md)
 - [The first open hung without stdin, stdout or stderr](bug-closed-standard-stream-hangs.md)
 - [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
 - [Concurrent `cluster add-node` commands wrote the same node](bug-concurrent-commands-share-node-id.md)
+- [One certificate's connections made nodes exit](bug-connections-end-nodes.md)
 - [Connectors reported success without a stored commit](bug-connectors-drop-failed-commit.md)
 - [Python, Node.js 22 and the shell still hid failed commits](bug-connectors-still-hide-failed-commits.md)
 - [A VFS that copied a journal's name crashed the host](bug-copied-journal-name-crashes.md)
+- [Copies were counted without their failure domains](bug-copies-in-one-failure-domain.md)
 - [The copy of a shrinking shard was incomplete](bug-copy-of-shrinking-shard-incomplete.md)
 - [One corrupt byte passed as the mark of an erased entry](bug-corrupt-byte-passes-as-erasure.md)
 - [A creation after a loss reused LSNs without the full search](bug-creation-after-loss-reuses-lsns.md)
 - [A database that was created after a lost delete lost all its commits](bug-creation-below-lost-delete.md)
+- [better-sqlite3 13 and PHP's `fetchAll()` returned the row of a failed commit](bug-current-connectors-drop-errors.md)
+- [A recovery listed no damage for a database that had lost content](bug-damage-list-omits-content.md)
 - [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
 - [A plain open evicted a live owner after a requester had died](bug-dead-requester-frees-lease.md)
+- [A commit that waited for its write rate stopped every database of the server](bug-delayed-commit-blocks-agent.md)
 - [A deleted clone's own rows stayed in the files of its source](bug-deleted-clone-stays-in-relatives.md)
 - [A deleted database's rows stayed on the nodes if its name was used again](bug-deleted-rows-stay-after-name-reuse.md)
+- [After a restore of the servers, a database was reported as missing](bug-description-merges-histories.md)
 - [A shortage of descriptors ended a node](bug-descriptor-shortage-ends-node.md)
+- [Retries at a size limit filled the disks](bug-discarded-chunks.md)
 - [A disk from before an accepted loss replaced new commits](bug-disk-from-before-a-loss-returns.md)
-- [A part of a directory from before a recovery](bug-partly-restored-directory.md)
 - [A rolling deploy left the new Django server failing every write](bug-django-keeps-failed-connections.md)
 - [An unfinished drain disabled the search for lost commits](bug-drain-disables-loss-search.md)
 - [The Go driver kept a lease after its last Close, and decoded URIs unlike SQLite](bug-driver-close-and-uri.md)
@@ -152,6 +177,8 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [An early `node abandon` reported success, and the groups kept waiting](bug-early-abandon-ends-no-wait.md)
 - [A large commit succeeded with most rows on one disk](bug-early-chunks-lose-copies.md)
 - [An empty node that blank monitors have registered is a source](bug-empty-node-of-blank-monitors.md)
+- [An empty replica accepted a lost block beside an intact hint](bug-empty-replica-ignores-hint.md)
+- [Equal checksums were taken for equal content](bug-equal-checksums.md)
 - [`locking_mode=EXCLUSIVE` hid transactions from the VFS](bug-exclusive-mode-hides-transactions.md)
 - [An exit during an open hung or kept the lease, and a lack of descriptors aborted the host](bug-exit-during-open.md)
 - [A `COMMIT` that gave `SQLITE_FULL` or `SQLITE_NOMEM` was stored](bug-failed-commit-is-stored.md)
@@ -165,8 +192,10 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A first commit was taken for a purge](bug-first-commit-taken-for-purge.md)
 - [After the upgrade, one stopped node failed the opens in a cluster with an earlier loss](bug-first-open-after-loss-needs-every-node.md)
 - [A node accepted another cluster's data directory](bug-foreign-data-directory.md)
+- [Every certificate listed the prefixes of other tenants](bug-foreign-limit-prefixes.md)
 - [A forked child cannot open a database under an address space limit](bug-forked-child-exceeds-address-limit.md)
 - [Full disks had no way out](bug-full-disks-have-no-way-out.md)
+- [The Go driver continued a failed transaction](bug-go-driver-continues-failed-transaction.md)
 - [The Go driver's `QueryRow` reported success for a failed commit](bug-go-query-hides-failed-commit.md)
 - [An open that was handed over named an outage as its cause](bug-handover-during-open-names-outage.md)
 - [A handover failed a transaction that had already read](bug-handover-misses-starting-transaction.md)
@@ -175,24 +204,32 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The extension aborted its host, kept it alive, or refused a child's opens](bug-host-aborts-or-never-exits.md)
 - [The loss of one host during a drain stopped groups](bug-host-loss-during-a-swap.md)
 - [The loss of one host while groups changed their size lost commits](bug-host-loss-while-groups-resize.md)
+- [The idle copy of a cloned owner read stale rows](bug-idle-clone-reads-stale-rows.md)
 - [An idle process never found the cluster again](bug-idle-process-loses-the-cluster.md)
 - [An import or export checked the wrong thing](bug-import-and-export-check-the-wrong-thing.md)
 - [A directory import silently omitted a linked subdirectory](bug-import-skips-linked-directory.md)
 - [The shell's `.dump` exited with 0 after an outage](bug-incomplete-dump-succeeds.md)
 - [An interrupted query made an attached reader miss commits](bug-interrupted-reader-is-stale.md)
 - [Each open of a journal searched all open files](bug-journal-open-searches-all-files.md)
+- [A killed worker made another worker's commit succeed without being stored](bug-killed-worker-loses-commit.md)
 - [picket_last_error() called the wrong copy of SQLite](bug-last-error-calls-wrong-sqlite.md)
 - [The routing recipe named another database's owner](bug-last-error-of-another-thread.md)
+- [A refused commit stored a discarded row in an attached database](bug-late-attachment-stores-pending-row.md)
 - [Leaving WAL mode beside another connection corrupted the database](bug-leaving-wal-mode-corrupts.md)
+- [The race detector failed a test of the lock queue now and then](bug-lock-race-report.md)
 - [The conversion of `locking_mode=EXCLUSIVE` failed or changed other databases](bug-locking-mode-conversion-fails.md)
 - [The test of a killed import failed now and then](bug-lost-import-under-healthy.md)
+- [The verification missed lost blocks of a clone](bug-merged-damage-escapes-verification.md)
+- [One node without its zone ended the zones of the cluster](bug-missing-label-ends-zones.md)
 - [A monitor accepted another cluster's directory if `cluster_id` was missing](bug-monitor-directory-without-cluster-id.md)
 - [A monitor that returned after the others had started empty crashed the leader](bug-monitor-of-earlier-formation.md)
 - [A monitor that lost power just after it had caught up kept its old store](bug-monitor-skips-received-snapshot.md)
+- [In WAL mode, a new connection waited for a whole commit](bug-new-reader-waits-for-sole-writer.md)
 - [Three forms of `node:sqlite` still reported success for a failed commit](bug-node-closes-hide-failed-commits.md)
 - [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
 - [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
 - [After a failed delete, an open database was called missing](bug-open-database-called-missing.md)
+- [An open failed just after the search of an earlier release's loss](bug-open-fails-after-loss-search.md)
 - [A Go open reported its ended context as an outage](bug-open-hides-context-error.md)
 - [An open ignored its lock_timeout or its context](bug-open-ignores-its-timeout.md)
 - [A Go open ignored its context during the last close](bug-open-waits-for-last-close.md)
@@ -200,7 +237,11 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [`node:sqlite` and APSW reported success for a failed commit](bug-other-connectors-hide-failed-commits.md)
 - [An outage of about 11 s split a transaction, and no call failed](bug-outage-splits-transaction.md)
 - [The first use of SQLite's pager had faults of its own](bug-pager-access-regressions.md)
+- [A part of a directory from before a recovery](bug-partly-restored-directory.md)
 - [One bad sector and a large commit stopped a node's shard store](bug-patch-waits-for-fold.md)
+- [One certificate took all pins of a node](bug-pins-of-one-certificate.md)
+- [Readers' pins made commits fail for space](bug-pins-outrank-writes.md)
+- [The planner waited for nodes that could never finish](bug-planner-has-no-way-out.md)
 - [An owner or a reader continued a history that a restore of all servers had lost](bug-process-continues-lost-history.md)
 - [A running process kept its newer map after a restore of all servers](bug-process-keeps-map-after-restore.md)
 - [Python reported success for a commit that another statement deferred](bug-python-defers-commits.md)
@@ -208,6 +249,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Python's `commit()` raised for a stored transaction after `blobopen()`](bug-python-raises-after-repeated-blob-open.md)
 - [Python raised `SQLITE_IOERR` for a write that was stored](bug-python-raises-for-restarted-write.md)
 - [Python's wrappers crashed an embedding program, and missed failed commits](bug-python-wrappers-crash-and-gaps.md)
+- [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
 - [One dead node or one stalled disk failed reads without a lease](bug-reader-fails-beside-one-faulty-node.md)
 - [A reader did not notice that its name had other content](bug-reader-misses-other-content.md)
@@ -216,13 +258,17 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [An idle reader with `immutable=1` or `nolock=1` kept its pins](bug-reader-without-locks-keeps-pins.md)
 - [Readers and exports failed at limits that no document had](bug-readers-fail-at-hidden-limits.md)
 - [Two recovery commands failed when they were needed](bug-recovery-commands-fail.md)
+- [Recovery commands and the status reported what had not happened](bug-recovery-commands-misreport.md)
 - [A refused delete had deleted a database with a broken log](bug-refused-delete-of-broken-log.md)
+- [A refused reopen made the other connections report `SQLITE_CORRUPT`](bug-refused-reopen-corrupts-size.md)
 - [A refused transaction over several databases was stored by half](bug-refused-transaction-is-stored.md)
 - [A renamed shell continued after a failed `.open`](bug-renamed-shell-continues.md)
 - [Repair copied unchanged blocks, and stored them again for each snapshot](bug-repair-copies-unchanged-blocks.md)
 - [Repair overwrote the last intact block](bug-repair-overwrote-last-intact-block.md)
 - [A replaced node's old process kept voting](bug-replaced-process-keeps-voting.md)
+- [`db export --commit` and `db resolve` mixed two conflicting commits](bug-resolve-mixes-conflicting-commits.md)
 - [A quick second restart or a delayed heartbeat stopped every group](bug-restart-voids-watermark.md)
+- [The documented restore of disks deleted commits that were in the snapshots](bug-restore-drops-former-members.md)
 - [`restore-map` took the map of a node that had missed a restore](bug-restore-map-takes-lost-history.md)
 - [Restored disks hid commits](bug-restored-disks-hide-commits.md)
 - [A retired node that booted again made intact databases refuse every open](bug-retired-node-returns.md)
@@ -230,6 +276,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A node that had missed a restore replaced later commits](bug-returning-node-overrides-restored-cluster.md)
 - [`revoke` succeeded, and a key still worked](bug-revoked-key-still-works.md)
 - [The rollback hook deadlocked Python, and raised its exception in unrelated code](bug-rollback-hook-deadlocks-python.md)
+- [After one failed commit, pools stored halves of transactions](bug-rolled-back-transaction-continues.md)
 - [A running majority does not vote](bug-running-majority-does-not-vote.md)
 - [Scenario tests failed with other seeds](bug-scenarios-depend-on-seed.md)
 - [sqlite3_serialize succeeded with a corrupt image, or crashed the host](bug-serialize-returns-corrupt-image.md)
@@ -244,9 +291,11 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Nodes from a sparse copy exited on full disks](bug-sparse-copy-loses-reserve.md)
 - [A shard file from a node's earlier disk passed as current](bug-stale-shard-file-from-earlier-disk.md)
 - [Nodes with stalled disks were never replaced](bug-stalled-disks-are-never-replaced.md)
+- [A standby kept the rows of a deleted database](bug-standby-keeps-deleted-rows.md)
 - [The status said `degraded` while opens failed](bug-status-counts-unregistered-replicas.md)
 - [A new member that lost its disk lost acknowledged commits](bug-successor-loses-its-disk.md)
 - [`takeover=1` had no effect with `lock_timeout=0`](bug-takeover-ignored-without-lock-timeout.md)
+- [A worker in another time namespace read stale rows](bug-time-namespace-stale-read.md)
 - [Exports, clones and snapshots contained rows that `secure_delete` had deleted](bug-truncated-pages-keep-deleted-rows.md)
 - [One tenant's requests crashed the nodes, or stopped other tenants for good](bug-unchecked-request-fields.md)
 - [One unreadable chunk made a chunk log grow without limit](bug-unreadable-chunk-blocks-compaction.md)
@@ -255,3 +304,5 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Databases were used as if an accepted loss had not happened](bug-use-after-accepted-loss.md)
 - [Two faults that fixes of the watermark introduced](bug-watermark-outlives-its-use.md)
 - [Tests that checked less than they once did](bug-weakened-tests.md)
+- [A write rate made a rolling restart fail a commit](bug-write-rate-fails-commit.md)
+- [An owner that had lost its database acknowledged writes](bug-write-succeeds-without-lease.md)
