@@ -99,10 +99,15 @@ func (c *Copier) CopyAll(ctx context.Context, progress *catalog.Progress) ([]Pas
 	progress.AddTotal(int64(len(targets)))
 	verifier := *c
 	verifier.verifiesContent = true
-	results := MapInParallel(targets, func(copied target) PassResult {
+	runPass := func(copied target) PassResult {
 		defer progress.AddCompleted(1)
 		return verifier.runPass(ctx, copied)
-	})
+	}
+	// A state has the snapshots whose deletion is recorded after it, so the deletions precede all new points.
+	unlisted := slices.DeleteFunc(slices.Clone(targets), func(copied target) bool { return copied.name != "" })
+	deletions := MapInParallel(unlisted, runPass)
+	listed := slices.DeleteFunc(targets, func(copied target) bool { return copied.name == "" })
+	results := slices.Concat(MapInParallel(listed, runPass), deletions)
 	return slices.DeleteFunc(results, func(result PassResult) bool { return result.Name == "" && result.Err == nil }), nil
 }
 
@@ -177,12 +182,14 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		}
 	}
 	forcesBase := c.ForcesBase || copied.needsBase
-	if writer.LogStartTime = copied.logStartTime; hasState && writer.IsCurrent(copied.position, copied.history) && !forcesBase {
-		return nil
-	}
 	tip, err := writer.FindTip(ctx, copied.logs, copied.position, copied.history)
 	if err != nil {
 		return err
+	}
+	// The listed position can be older than tip, so only the scan confirms a loss.
+	writer.LogStartTime, writer.LossTime = copied.logStartTime, tip.FindLossTime(copied.position, copied.history)
+	if hasState && writer.IsCurrent(copied.position, copied.history) && !forcesBase {
+		return nil
 	}
 	result.position, result.stateTime = wire.Position{}, time.Now()
 	err = c.Catalog.ScanBlocks(ctx, catalog.ParseLockName(result.Name), func(source volume.BlockScanner) error {
@@ -193,6 +200,11 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		}
 		// An increment would keep the rows of the deleted database beyond the retention.
 		isNameReused := hasState && state.AbsentLSN > newest.Position.LSN
+		if isNameReused && !copied.series.IsSnapshot() {
+			if err := c.recordSnapshotDeletions(ctx, copied.series); err != nil {
+				return err
+			}
+		}
 		if placement.GetDatabaseName(result.Name) != result.Name && state.Checkpoint.CloneTime != 0 {
 			writer.CreationTime = time.UnixMilli(state.Checkpoint.CloneTime)
 		}
@@ -210,6 +222,25 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		result.Name, err = "", nil
 	}
 	return err
+}
+
+// recordSnapshotDeletions precedes the first point of a reused name, so that no state of it has the snapshots of the deleted database.
+func (c *Copier) recordSnapshotDeletions(ctx context.Context, database archive.Series) error {
+	stored, err := c.Archive.ListSeries(ctx)
+	if err != nil {
+		return err
+	}
+	for _, series := range slices.DeleteFunc(stored, func(series archive.Series) bool { return !series.IsSnapshotOf(database) }) {
+		writer, err := series.OpenWriter(ctx)
+		if err == nil && writer.NewestIntact != nil && writer.NewestIntact.Position.Exists {
+			_, err = c.recordDeletion(ctx, writer)
+		}
+		// These errors mean that the snapshot exists, that another pass has added its point, or that it does not count as deleted.
+		if err != nil && !errors.Is(err, archive.ErrConflict) && !errors.Is(err, archive.ErrLost) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Copier) recordDeletion(ctx context.Context, writer *archive.Writer) (archive.Upload, error) {

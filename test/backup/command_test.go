@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -273,4 +274,28 @@ func TestDamagedManifestDoesNotPreventAnErasure(t *testing.T) {
 	s.expectStatuses(s.runBackup("create"), "orders deleted")
 	s.runBackup("prune", "--retain", "0s")
 	require.NoDirExists(t, filepath.Join(s.directory, "series"))
+}
+
+func TestDeletedDatabaseRegainsNoSnapshotFromBeforeItsLastState(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	for _, name := range []string{"changed", "reused"} {
+		s.executeAndClose(name, createTable)
+		s.MustRunPicket("snapshot", "create", name, "nightly")
+	}
+	s.runBackup("create")
+	s.MustRunPicket("snapshot", "delete", "changed", "nightly")
+	s.executeAndClose("changed", insertRows(1))
+	s.MustRunPicket("db", "delete", "reused", "--with-snapshots")
+	s.executeAndClose("reused", createTable)
+	// These outnumber the concurrent passes, so that the passes of the two databases end before the last one starts.
+	for index := range 40 {
+		s.executeAndClose(fmt.Sprintf("tenant%d", index), createTable)
+	}
+	s.runBackup("create")
+	s.MustRunPicket("db", "delete", "changed")
+	s.MustRunPicket("db", "delete", "reused")
+	s.runBackup("create")
+	s.expectStatuses(s.runBackup("restore", "changed"), "changed restored")
+	s.expectStatuses(s.runBackup("restore", "reused"), "reused restored")
 }

@@ -93,7 +93,7 @@ func (m *Manifest) GetScanTime() time.Time {
 // hasLostRecord reports whether a record above m.Position belongs to a history that the cluster had lost by the time of m. The state
 // would otherwise have it. The times alone do not decide, because they can be from the clocks of two machines.
 func (m *Manifest) hasLostRecord(timelineID uint64, recordTime int64) bool {
-	return timelineID != m.history.TimelineID && recordTime < m.scanTime
+	return (timelineID != m.history.TimelineID || recordTime <= m.lossTime) && recordTime < m.scanTime
 }
 
 // getID tells m from what another writer has stored under the same sequence number. It is 0 if m has added no layer.

@@ -58,7 +58,7 @@ type Writer struct {
 	LogStartTime time.Time
 	// CreationTime is that of a snapshot, or zero.
 	CreationTime time.Time
-	// LossTime is the result of Tip.FindLossTime for the added state.
+	// LossTime is the result of Tip.FindLossTime for the added state. Unless it is zero, Newest is not current.
 	LossTime time.Time
 }
 
@@ -100,7 +100,7 @@ func (s Series) OpenWriter(ctx context.Context) (w *Writer, err error) {
 
 // IsCurrent reports whether a database at position needs no new point. One that has outlasted a loss needs one, so that its deletion can be recorded.
 func (w *Writer) IsCurrent(position wire.Position, history *placement.History) bool {
-	return w.Newest != nil && w.Newest.Position == position && IsLosslessSince(history, w.Newest.history) && w.Newest.scanTime > max(w.LogStartTime.UnixMicro(), 0) &&
+	return w.Newest != nil && w.Newest.Position == position && w.LossTime.IsZero() && IsLosslessSince(history, w.Newest.history) && w.Newest.scanTime > max(w.LogStartTime.UnixMicro(), 0) &&
 		w.Newest.hasExactBlocks() && !hasExpiredBlocks(w.Newest.layers, countStoredBlocks(w.Newest.layers), countBlocks(w.Newest.layers))
 }
 
