@@ -38,6 +38,7 @@ type collector struct {
 	// getHistory returns the latest known history of the cluster.
 	getHistory func() *placement.History
 	chains     chainTable
+	startTime  time.Time
 	// member is the name of the service's lease.
 	member atomic.Pointer[string]
 
@@ -63,7 +64,7 @@ type bundle struct {
 }
 
 func newCollector(copier *Copier, getHistory func() *placement.History, reportFailure func(error)) *collector {
-	c := &collector{archive: copier.Archive, prefix: copier.Prefix, reportFailure: reportFailure, getHistory: getHistory}
+	c := &collector{archive: copier.Archive, prefix: copier.Prefix, reportFailure: reportFailure, getHistory: getHistory, startTime: time.Now()}
 	c.bundles = make(chan *bundle, 2*maxCollectedSize/archive.MaxLogObjectSize+2*maxSmallUploadCount)
 	c.member.Store(new(""))
 	return c
@@ -82,7 +83,7 @@ func (c *collector) HandleRequest(peer *transport.Peer, request wire.Message, re
 		c.refusalCount.Add(1)
 	}
 	reply := wire.NewReply(nil, err)
-	reply.Clock.Time = time.Duration(now.UnixNano())
+	reply.Clock.Time = time.Duration(removeClockSteps(now, c.startTime).UnixNano())
 	responder.QueueReply(&reply)
 }
 
@@ -121,7 +122,7 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	if size == 0 {
 		return err
 	}
-	convertTimes(request, now)
+	convertTimes(request, now, removeClockSteps(now, c.startTime))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	totalSize := size
@@ -148,11 +149,17 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	return nil
 }
 
+// removeClockSteps returns what now would be without the steps of the system clock since startTime.
+func removeClockSteps(now, startTime time.Time) time.Time {
+	return startTime.Add(now.Sub(startTime)).Round(0)
+}
+
 // convertTimes moves the times of the records to the service's clock. They can be late by the delay of the network, but never early.
-func convertTimes(request *wire.ForwardRecords, now time.Time) {
+// monotonicNow is now on the clock of the replies, from which the client has derived request.MaxServiceTime.
+func convertTimes(request *wire.ForwardRecords, now, monotonicNow time.Time) {
 	minTime, sendTime := now.Add(-maxRecordAge).UnixMicro(), now.UnixMicro()
-	if request.MaxServiceTime >= minTime {
-		sendTime = min(sendTime, request.MaxServiceTime)
+	if request.MaxServiceTime >= monotonicNow.Add(-maxRecordAge).UnixMicro() {
+		sendTime -= max(monotonicNow.UnixMicro()-request.MaxServiceTime, 0)
 	}
 	for _, log := range request.Logs {
 		for index := range log.Records {

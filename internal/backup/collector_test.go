@@ -141,6 +141,17 @@ func TestServiceIsUnhealthyWhileUploadsFail(t *testing.T) {
 	})
 }
 
+func TestStepOfTheServiceClockAntedatesNoRecord(t *testing.T) {
+	t.Parallel()
+	const monotonicNow, sendTime, delay = int64(1e15), 1e9, 3
+	for _, step := range []int64{30e6, -30e6} {
+		request := buildRequest(testName, 1)
+		request.SendTime, request.MaxServiceTime, request.Logs[0].Records[0].Time = sendTime, monotonicNow-delay, sendTime
+		convertTimes(request, time.UnixMicro(monotonicNow+step), time.UnixMicro(monotonicNow))
+		require.Equal(t, monotonicNow+step-delay, request.Logs[0].Records[0].Time)
+	}
+}
+
 func TestRecordTimesDependOnlyOnTheirAge(t *testing.T) {
 	t.Parallel()
 	const now, sendTime = 1e15, 1e9
@@ -150,7 +161,7 @@ func TestRecordTimesDependOnlyOnTheirAge(t *testing.T) {
 	} {
 		request := buildRequest(testName, 1)
 		request.SendTime, request.MaxServiceTime, request.Logs[0].Records[0].Time = sendTime, c.maxServiceTime, c.recordTime
-		convertTimes(request, time.UnixMicro(now))
+		convertTimes(request, time.UnixMicro(now), time.UnixMicro(now))
 		require.Equal(t, c.expected, request.Logs[0].Records[0].Time, "%+v", c)
 	}
 }

@@ -34,7 +34,7 @@ func RegroupBundles(ctx context.Context, backups *archive.Archive, options archi
 // getCutoff returns the start of the retention. It ignores a forward step of the clock since the start of the service, which would expire the backup.
 func (s *Service) getCutoff() time.Time {
 	now := time.Now()
-	return time.UnixMicro(min(now.UnixMicro(), s.startTime.UnixMicro()+now.Sub(s.startTime).Microseconds())).Add(-s.retention)
+	return time.UnixMicro(min(now.UnixMicro(), removeClockSteps(now, s.startTime).UnixMicro())).Add(-s.retention)
 }
 
 func (s *Service) regroupBundles(ctx context.Context, writer string, cutoff time.Time) {

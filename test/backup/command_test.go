@@ -127,24 +127,42 @@ func TestEachTimeRestoresItsState(t *testing.T) {
 	s.runBackup("verify")
 }
 
+func (s *site) copyDisks(sourceSuffix, destinationSuffix string) {
+	s.Stop()
+	for _, server := range slices.Concat(s.ListNodes(), s.ListMonitors()) {
+		source, destination := server.GetPath("")+sourceSuffix, server.GetPath("")+destinationSuffix
+		require.NoError(s.t, os.RemoveAll(destination))
+		harness.MustRunCommand(s.t, harness.NewCommand(s.t, "cp", "-a", "--sparse=always", source, destination))
+	}
+	s.Start()
+}
+
+func TestCreateFindsARestoreOfAllDisksToTheNewestPoint(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	s.runBackup("create")
+	s.copyDisks("", ".saved")
+	running := s.startService()
+	running.waitUntilCurrent()
+	s.executeAndClose("orders", insertRows(1))
+	running.waitUntilCurrent()
+	require.NoError(t, running.Process.Kill())
+	s.copyDisks(".saved", "")
+	s.expectStatuses(s.runBackup("create"), "orders increment")
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
+	s.expectError("may have lost commits", "prune", "--retain", "0s")
+}
+
 func TestBackupFollowsARestoreOfAllDisks(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
-	copyDisks := func(sourceSuffix, destinationSuffix string) {
-		s.Stop()
-		for _, server := range slices.Concat(s.ListNodes(), s.ListMonitors()) {
-			source, destination := server.GetPath("")+sourceSuffix, server.GetPath("")+destinationSuffix
-			require.NoError(t, os.RemoveAll(destination))
-			harness.MustRunCommand(t, harness.NewCommand(t, "cp", "-a", "--sparse=always", source, destination))
-		}
-		s.Start()
-	}
 	s.executeAndClose("orders", createTable, insertRows(400))
-	copyDisks("", ".saved")
+	s.copyDisks("", ".saved")
 	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id = 100")
 	s.runBackup("create")
 	lostHash, lostFlag := s.hashDatabase("orders"), formatTimeFlag(time.Now())
-	copyDisks(".saved", "")
+	s.copyDisks(".saved", "")
 	// The LSN passes that of the restore point, and no commit changes the block of the lost one.
 	s.executeAndClose("orders", slices.Repeat([]string{"UPDATE item SET value = randomblob(1000) WHERE id = 300"}, 5)...)
 	s.runBackup("create")
@@ -298,4 +316,24 @@ func TestDeletedDatabaseRegainsNoSnapshotFromBeforeItsLastState(t *testing.T) {
 	s.runBackup("create")
 	s.expectStatuses(s.runBackup("restore", "changed"), "changed restored")
 	s.expectStatuses(s.runBackup("restore", "reused"), "reused restored")
+}
+
+func TestServiceRecordsTheDeletionOfSnapshotsBeforeThePointOfAReusedName(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	s.runBackup("create")
+	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
+	s.executeAndClose("orders", createTable)
+	// A round starts the passes of deleted series last, and these outnumber the concurrent passes.
+	for index := range 40 {
+		s.executeAndClose(fmt.Sprintf("tenant%d", index), createTable)
+	}
+	running := s.startService()
+	running.waitForMetric("passes", func(count float64) bool { return count >= 42 })
+	require.NoError(t, running.Process.Kill())
+	s.MustRunPicket("db", "delete", "orders")
+	s.runBackup("create")
+	s.expectStatuses(s.runBackup("restore", "orders"), "orders restored")
 }

@@ -163,3 +163,33 @@ func TestLossIsFoundAfterTheDatabaseHasPassedItsLSN(t *testing.T) {
 		knownbug.ExpectFailure(f, "the backup misses a loss that the database has overtaken", violation)
 	})
 }
+
+// Only the clock of the process advances. The files of the bucket keep the modification times of the real clock.
+func TestClockThatIsAheadExpiresNoPoint(t *testing.T) {
+	t.Parallel()
+	const retention = 24 * time.Hour
+	runLogTest(t, nil, func(f *logFixture) {
+		f.changeByte()
+		f.addPoint()
+		time.Sleep(2 * retention)
+		f.pruneUntil(time.Now().Add(-retention))
+		var violation error
+		if len(f.listPoints()) != 2 {
+			violation = errors.New("the prune has deleted a point that the bucket has stored for less than the retention")
+		}
+		knownbug.ExpectFailure(f, "a prune trusts a clock that is ahead", violation)
+	})
+}
+
+func TestRestoreReportsTheLossOfABundleAndItsMarker(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		f.storeBundle(f.commitRecords(2))
+		require.NoError(f, os.RemoveAll(filepath.Join(f.directory, logDirectory)))
+		var violation error
+		if _, err := f.tryRestore(f.series, time.Now().Unix()); err == nil {
+			violation = errors.New("the restore returns the state before the bundle, expected an error")
+		}
+		knownbug.ExpectFailure(f, "a log object that is lost with its marker counts as a gap", violation)
+	})
+}
