@@ -37,6 +37,11 @@ sqlite_pager *picket_get_pager(picket_file *file) {
     return file->pager;
 }
 
+bool picket_has_changed_database(abi_file *database) {
+    picket_file *file = picket_unwrap_database(database);
+    return file == NULL || picket_has_changes(picket_get_pager(file));
+}
+
 // Reports whether file is attached to a main database that is not on Picket.
 bool picket_has_foreign_main(picket_file *file) {
     return picket_get_schema(file, 0) != NULL &&

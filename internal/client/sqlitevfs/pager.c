@@ -73,11 +73,6 @@ bool picket_has_changes(const sqlite_pager *pager) {
     return pager == NULL || pager->eState != PAGER_WRITER_LOCKED;
 }
 
-bool picket_has_changed_database(abi_file *database) {
-    picket_file *file = picket_unwrap_database(database);
-    return file == NULL || picket_has_changes(picket_get_pager(file));
-}
-
 // Reports whether a rollback would corrupt the file, which has changes and no journal to undo them.
 // SQLite also goes from MEMORY to WAL mode without one. In WAL mode it never has this state.
 bool picket_has_irreversible_changes(const sqlite_pager *pager) {
