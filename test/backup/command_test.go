@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,18 +32,30 @@ func TestIncrementReadsAndUploadsOnlyChangedBlocks(t *testing.T) {
 	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id % 1000 = 0")
 	s.StartClient(harness.Driver, "orders").MustExecute("UPDATE item SET value = randomblob(1000) WHERE id % 2000 = 500")
 	proxies, configPath := s.StartMessageProxies()
-	var readBlockCount atomic.Uint32
+	var mutex sync.Mutex
+	var readBlocks []uint64
 	for _, proxy := range proxies {
 		proxy.RewriteRequests(func(request wire.Message) {
 			if read, isRead := request.(*wire.ReadPinnedBlocks); isRead {
-				readBlockCount.Add(read.BlockCount)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if readBlocks = append(readBlocks, read.Blocks...); len(read.Blocks) == 0 {
+					for offset := range uint64(read.BlockCount) {
+						readBlocks = append(readBlocks, read.FirstBlock+offset)
+					}
+				}
 			}
 		})
 	}
 	const changedBlockCount, replicaCount = 1 + 18 + 9, 3
 	require.Equal(t, []result{{Name: "orders", Status: "increment", CopiedSize: changedBlockCount * 4096}}, s.runBackup("create", "--config", configPath))
-	require.Positive(t, readBlockCount.Load())
-	require.LessOrEqual(t, readBlockCount.Load(), uint32(replicaCount*changedBlockCount))
+	mutex.Lock()
+	sortedBlocks := slices.Sorted(slices.Values(readBlocks))
+	mutex.Unlock()
+	require.NotEmpty(t, sortedBlocks)
+	// A block that the log changes is read for its digest and for its upload, and a slow read goes to each replica.
+	require.LessOrEqual(t, len(sortedBlocks), 2*replicaCount*changedBlockCount)
+	require.LessOrEqual(t, len(slices.Compact(sortedBlocks)), changedBlockCount)
 	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
 
 	for _, proxy := range proxies {
