@@ -14,6 +14,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
@@ -169,6 +170,9 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		result.Name, result.previousTime = newest.Name, newest.GetScanTime()
 	}
 	if result.Name == "" && newest == nil && writer.Damage != nil {
+		if errors.Is(writer.Damage, bucket.ErrUnreadable) {
+			return writer.Damage // The series may be intact, and the only copy of its database.
+		}
 		return fmt.Errorf("%w; the cluster has no database of that series, so delete the objects in series/%s", writer.Damage, copied.series.ID)
 	} else if result.Name == "" {
 		return nil

@@ -323,3 +323,20 @@ func TestSuperuserGivesNewFilesToTheOwnerOfTheBackup(t *testing.T) {
 		require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid, key)
 	}
 }
+
+func TestCreateAdvisesNoDeletionOfAnUnreadableSeries(t *testing.T) {
+	t.Parallel()
+	s := startFaultySite(t)
+	s.executeAndClose("deleted", createTable)
+	s.mustRunBackup("create")
+	s.MustRunPicket("db", "delete", "deleted")
+	s.server.setFaults(func(request objectRequest) fault {
+		if request.Method == http.MethodGet && strings.Contains(request.key, "/points/") {
+			return cutBody
+		}
+		return noFault
+	})
+	_, err := s.tryBackup(s.server.faultyURL, "create")
+	require.ErrorContains(t, err, "cannot read the object")
+	require.NotContains(t, err.Error(), "delete the objects")
+}
