@@ -163,7 +163,8 @@ static void *find_connection_config(jni_interface environment, void **frame) {
 
 typedef bool config_visitor(jni_interface environment, void *config, void *frame);
 
-// Returns the result of visit, or false if the caller is not a known connection.
+// Returns the result of visit, or false without sqlite-jdbc or LiveStackFrame. Its config is NULL
+// if no frame has the connection, because compiled frames omit dead variables.
 static bool visit_connection_config(config_visitor *visit) {
     jni_interface environment = get_environment();
     if (environment == NULL || has_exception(environment)) {
@@ -172,13 +173,14 @@ static bool visit_connection_config(config_visitor *visit) {
     bool result = false;
     if (CALL_JNI(int, PUSH_LOCAL_FRAME_INDEX, int)(environment, LOCAL_REFERENCE_CAPACITY) == 0) {
         void *frame = NULL, *config = find_connection_config(environment, &frame);
-        result = config != NULL && visit(environment, config, frame);
+        result = !has_exception(environment) && visit(environment, config, frame);
         CALL_JNI(void *, POP_LOCAL_FRAME_INDEX, void *)(environment, NULL);
     }
     ((void (*)(jni_interface))(*environment)[EXCEPTION_CLEAR_INDEX])(environment);
     return result;
 }
 
+// Only the savepoint methods are known to have no config, and they leave autocommit mode.
 static bool is_manual_commit(jni_interface environment, void *config, void *frame) {
     return !call_predicate(environment, config, "isAutoCommit", "()Z", NULL) &&
            !has_exception(environment);
@@ -190,9 +192,11 @@ static bool undo_mode_change(jni_interface environment, void *config, void *fram
     static const char name[] = "setAutoCommit";
     void *expected_name = CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, name);
     void *method = find_method(environment, config, name, "(Z)V");
-    bool is_mode_change = call_predicate(
-        environment, call_getter(environment, frame, "getMethodName", "()Ljava/lang/String;"),
-        "equals", "(Ljava/lang/Object;)Z", expected_name);
+    bool is_mode_change =
+        method != NULL &&
+        call_predicate(environment,
+                       call_getter(environment, frame, "getMethodName", "()Ljava/lang/String;"),
+                       "equals", "(Ljava/lang/Object;)Z", expected_name);
     if (is_mode_change) {
         CALL_JNI(void, CALL_VOID_METHOD_INDEX, void *, void *, ...)
         (environment, config, method, true);

@@ -41,7 +41,10 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 			for _, name := range []string{"HikariCP", "slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
 				jarPaths = append(jarPaths, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
 			}
-			return []string{harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-cp", strings.Join(jarPaths, ":"), getScriptPath("Outages.java"), extensionPath, uri + "&reacquire=1"}
+			return []string{
+				harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-Xcomp", "-XX:-TieredCompilation", "-XX:CompileCommand=quiet", "-XX:CompileCommand=compileonly,org.sqlite.*::setSavepoint",
+				"-cp", strings.Join(jarPaths, ":"), getScriptPath("Outages.java"), extensionPath, uri + "&reacquire=1",
+			}
 		},
 		"Ruby": func(t *testing.T, uri string) []string {
 			return []string{harness.RequireTool(t, "ruby"), getScriptPath("outages.rb"), extensionPath, uri}

@@ -107,6 +107,7 @@ public class Outages {
         try (var connection = DriverManager.getConnection(url); var statement = connection.createStatement()) {
             connection.setAutoCommit(false);
             expectFailure(() -> statement.execute("INSERT OR ROLLBACK INTO item VALUES (7, 'failed'), (7, 'failed')"));
+            connection.setSavepoint(); // The test compiles this method, so its frame lacks the connection.
             expectFailure(() -> insertItem(connection, "refused"));
             connection.rollback();
             insertItem(connection, "rolled back");
