@@ -24,7 +24,7 @@ A model that tested the fix found one regression and three other routes.
 
 - The first version refused writes in every JVM. After a failed `setAutoCommit`, HikariCP runs no `ROLLBACK`, so the connection refused each write, and its empty transaction blocked other writers.
   No native method of sqlite-jdbc receives its connection, so `java.c` takes it from the local variables of the calling frames (`java.lang.LiveStackFrame`), and reads its mode. It also restores that mode after a failed `setAutoCommit(false)`, since a second call would begin nothing.
-  A third model found that the compiled frames of the savepoint methods lack the connection, so half of a transaction was stored. An unknown mode now counts as a transaction.
+  A third model found that the compiled frames of the savepoint methods lack the connection, so half of a transaction was stored. An unknown mode now counts as a transaction, and the search ends at the program's frames, where it found other connections.
 - A failed reopen after a takeover or an agent's death started no watch, because it is no call of the engine's file.
 - Nor did a full temporary file, which has no connection. The rollback hooks of Java and Python now report every rollback by SQLite.
 - Python's `set_trace_callback` displaced the callback between the failure and `rollback()`. Its wrapper installs that again.

@@ -136,6 +136,12 @@ static void *get_frames(jni_interface environment) {
                        "toArray", "()[Ljava/lang/Object;");
 }
 
+static bool is_connector_frame(jni_interface environment, void *frame) {
+    void *prefix = CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, "org.sqlite.");
+    void *name = call_getter(environment, frame, "getClassName", "()Ljava/lang/String;");
+    return call_predicate(environment, name, "startsWith", "(Ljava/lang/String;)Z", prefix);
+}
+
 // Returns the configuration of the calling SQLiteConnection, and the innermost frame that refers to
 // that connection. No native method of sqlite-jdbc receives a reference to it.
 static void *find_connection_config(jni_interface environment, void **frame) {
@@ -145,6 +151,9 @@ static void *find_connection_config(jni_interface environment, void **frame) {
     for (int depth = 0; depth < get_length(environment, frames) && depth < MAX_FRAME_COUNT;
          depth++) {
         *frame = get_element(environment, frames, depth);
+        if (!is_connector_frame(environment, *frame)) {
+            break; // The program's variables can refer to another connection.
+        }
         void *locals = call_getter(environment, *frame, "getLocals", "()[Ljava/lang/Object;");
         for (int index = 0; index < get_length(environment, locals); index++) {
             void *object = get_element(environment, locals, index);

@@ -42,7 +42,7 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 				jarPaths = append(jarPaths, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
 			}
 			return []string{
-				harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-Xcomp", "-XX:-TieredCompilation", "-XX:CompileCommand=quiet", "-XX:CompileCommand=compileonly,org.sqlite.*::setSavepoint",
+				harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-Xbatch", "-XX:TieredStopAtLevel=1",
 				"-cp", strings.Join(jarPaths, ":"), getScriptPath("Outages.java"), extensionPath, uri + "&reacquire=1",
 			}
 		},

@@ -104,10 +104,16 @@ public class Outages {
 
     // No call of the VFS fails.
     static void checkConflict(String url) throws Exception {
-        try (var connection = DriverManager.getConnection(url); var statement = connection.createStatement()) {
+        var pool = new HikariDataSource(); // With its proxies, this frame has no object of sqlite-jdbc.
+        pool.setJdbcUrl(url);
+        pool.setMaximumPoolSize(1);
+        try (pool; var connection = pool.getConnection(); var statement = connection.createStatement()) {
             connection.setAutoCommit(false);
+            for (int index = 0; index < 2000; index++) {
+                connection.releaseSavepoint(connection.setSavepoint());
+            }
             expectFailure(() -> statement.execute("INSERT OR ROLLBACK INTO item VALUES (7, 'failed'), (7, 'failed')"));
-            connection.setSavepoint(); // The test compiles this method, so its frame lacks the connection.
+            connection.setSavepoint(); // The loop has compiled this method, so its frame lacks the connection.
             expectFailure(() -> insertItem(connection, "refused"));
             connection.rollback();
             insertItem(connection, "rolled back");
