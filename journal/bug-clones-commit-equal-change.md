@@ -28,6 +28,11 @@ The nonce includes the time, because without a VM generation ID the kernel's gen
 
 No format changes. The protection starts with the client's upgrade, whatever the nodes run.
 
+## A regression of the fix
+
+A model that tested the fix found silent corruption in plain use. The memtable got the unmarked delta, but kept the marked one's flag that a delta covers its block. If a commit changed all of a block
+but byte 0, the mark covered that byte in one of 256 commits, and the owner then read it as zero. One constructor now derives the flag from the delta (`TestMarkThatCompletesABlockKeepsItsFirstByte`).
+
 ## Cost
 
 A record grows by about 32 bytes, also in the backup. A commit copies one block and makes one call of `getrandom`. The checkpoint of a spilled commit downloads its last chunk.

@@ -69,7 +69,7 @@ func (c *committer) appendRecord(record quorum.Commit) error {
 		return err
 	}
 	if len(content.changes) > 0 {
-		content.changes[0].Block = unmarked // A checkpoint would write the marked bytes of all its records.
+		content.changes[0] = newChange(unmarked) // A checkpoint would write the marked bytes of all its records.
 	}
 	if count := len(content.changes); count > len(c.decodedChanges) && count <= maxRetainedChangeCount {
 		c.decodedChanges = content.changes

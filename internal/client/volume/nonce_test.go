@@ -47,3 +47,18 @@ func TestEqualCommitsOfClonesHaveDifferentPayloads(t *testing.T) {
 		require.False(t, bytes.Equal(commitWithNonce(100), commitWithNonce(200)), "%s: the payloads are equal with different nonces", name)
 	}
 }
+
+// With a nonce of 256, the mark covers byte 0, which makes the logged delta whole although the commit's own is not.
+func TestMarkThatCompletesABlockKeepsItsFirstByte(t *testing.T) {
+	runWithVolume(t, Limits{}, func(t *testing.T, cluster *modelCluster, v *Volume) {
+		content := bytes.Repeat([]byte{0xff}, blockSize)
+		commitBytes(t, v, content, 0)
+		for index := 1; index < len(content); index++ {
+			content[index] = byte(1 + index%200)
+		}
+		cluster.update(func() { cluster.nonceCount = 255 })
+		commitBytes(t, v, content, 0)
+		checkContent(t, v, content)
+		checkContent(t, takeOverVolume(t, cluster), content)
+	})
+}

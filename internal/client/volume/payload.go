@@ -18,6 +18,8 @@ type change struct {
 	previous *change
 }
 
+func newChange(block delta.Block) change { return change{Block: block, isWhole: block.IsWhole()} }
+
 // commit is a decoded payload. kind says which of changes, chunks and bulkLoadSize is set.
 type commit struct {
 	kind    wire.RecordKind
@@ -69,7 +71,7 @@ func decodeDeltas(payload []byte, scratch []change) ([]change, error) {
 		if count := len(changes); count > 0 && block.Index <= changes[count-1].Index {
 			return nil, fmt.Errorf("%w: block %d follows block %d", ErrCorrupt, block.Index, changes[count-1].Index)
 		}
-		changes = append(changes, change{Block: block, isWhole: block.IsWhole()})
+		changes = append(changes, newChange(block))
 		remaining = rest
 	}
 	return changes, nil

@@ -123,7 +123,7 @@ func TestCommitLogsOnlyChangedBytes(t *testing.T) {
 		commitBytes(t, v, content, 0)
 		content[5000]++
 		commitBytes(t, v, content, 0)
-		const nonceSize = 32
+		const nonceSize = 30
 		after := v.GetStatus()
 		if after.CommitCount != before.CommitCount+1 || after.RecordBytes > before.RecordBytes+20+nonceSize {
 			t.Errorf("an unchanged commit and a 1-byte commit changed the status from %+v to %+v", before, after)
