@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unique"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/quota"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -24,7 +23,7 @@ type pinTable struct {
 	versions map[Key][]*pinnedVersion
 	undo     undoFile
 	// quota counts the pins by identity. It is nil before the first pin.
-	quota *quota.Pool[unique.Handle[string]]
+	quota *quota.Pool[string]
 	// reclaimLock serializes ReclaimPinnedSpace. It follows every lock of a shard, and precedes mutex.
 	reclaimLock ioLock
 }
@@ -37,7 +36,7 @@ type pinKey struct {
 type pin struct {
 	version  *pinnedVersion
 	timer    *time.Timer
-	identity unique.Handle[string]
+	identity string
 }
 
 // pinnedVersion is shared by the pins between which the shard has not changed.
@@ -73,15 +72,14 @@ func (s *Store) CreatePin(key Key, id uint64, identity string, timeout time.Dura
 		return existing.version.getBounds(), nil
 	}
 	if t.pins == nil {
-		t.pins, t.versions, t.quota = make(map[pinKey]*pin), make(map[Key][]*pinnedVersion), quota.NewPool[unique.Handle[string]](maxPinCount)
+		t.pins, t.versions, t.quota = make(map[pinKey]*pin), make(map[Key][]*pinnedVersion), quota.NewPool[string](maxPinCount)
 	}
-	holder := unique.Make(identity)
-	if count, isAcquired := t.quota.TryAcquire(holder, 1); !isAcquired {
+	if count, isAcquired := t.quota.TryAcquire(identity, 1); !isAcquired {
 		return wire.PinnedVersion{}, fmt.Errorf("%w: %s has %d pins on the node, which is its limit; end some read transactions", wire.StatusOverloaded, identity, count)
 	}
 	version := t.addVersionLocked(key, shard.header.ShardState, shard.countSlots(shard.header.BlockCount))
 	version.pinIDs[id] = true
-	t.pins[pinKey{key, id}] = &pin{version, time.AfterFunc(timeout, func() { s.ReleasePin(key, id) }), holder}
+	t.pins[pinKey{key, id}] = &pin{version, time.AfterFunc(timeout, func() { s.ReleasePin(key, id) }), identity}
 	return version.getBounds(), nil
 }
 
