@@ -120,11 +120,15 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A worker got the access of another certificate](bug-agent-lends-credentials.md)
 - [Connections failed around a restart of the agent, although no other server had the database](bug-agent-restart-fails-connections.md)
 - [The wrong disk was given up or admitted after a loss](bug-awaited-disk-after-a-loss.md)
+- [`backup create` advised the deletion of an intact series](bug-backup-advises-deletion.md)
+- [A forward step of a service's clock antedated commits](bug-backup-clock-step-antedates-commits.md)
 - [`backup create` reported "unchanged" after an undo](bug-backup-create-misses-undo.md)
+- [A restore added the snapshot of an earlier database](bug-backup-deleted-snapshot-returns.md)
 - [A deleted database stayed in the backup beyond the retention](bug-backup-erasure-is-late.md)
 - [A restart of the backup service left a gap in the log](bug-backup-gap-at-restart.md)
 - [A gap in the backup stayed open far beyond its delay](bug-backup-gap-stays-open.md)
 - [A restart reset the backup's lag, and a hung bucket was healthy](bug-backup-lag-after-restart.md)
+- [A prune deleted commits that the cluster had lost](bug-backup-lost-commits-are-pruned.md)
 - [One lost reply or unreadable object blocked restores and passes](bug-backup-one-fault-blocks-restores.md)
 - [A prune deleted data that restores needed](bug-backup-prune-deletes-needed-data.md)
 - [A restore omitted snapshots or databases, and succeeded](bug-backup-restore-omits-snapshots.md)
@@ -226,6 +230,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A monitor that lost power just after it had caught up kept its old store](bug-monitor-skips-received-snapshot.md)
 - [In WAL mode, a new connection waited for a whole commit](bug-new-reader-waits-for-sole-writer.md)
 - [Three forms of `node:sqlite` still reported success for a failed commit](bug-node-closes-hide-failed-commits.md)
+- [Concurrent large commits take a node beyond its documented memory (open)](bug-node-memory-under-large-commits.md)
 - [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
 - [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
 - [After a failed delete, an open database was called missing](bug-open-database-called-missing.md)
