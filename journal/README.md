@@ -198,6 +198,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A node accepted another cluster's data directory](bug-foreign-data-directory.md)
 - [Every certificate listed the prefixes of other tenants](bug-foreign-limit-prefixes.md)
 - [A forked child cannot open a database under an address space limit](bug-forked-child-exceeds-address-limit.md)
+- [A reader that had lost its pin was told that the database is corrupt](bug-freed-chunk-called-corrupt.md)
 - [Full disks had no way out](bug-full-disks-have-no-way-out.md)
 - [The Go driver continued a failed transaction](bug-go-driver-continues-failed-transaction.md)
 - [The Go driver's `QueryRow` reported success for a failed commit](bug-go-query-hides-failed-commit.md)

@@ -11,3 +11,8 @@
 **Cost.** One checkpoint after each such rollback. A large transaction that starts before it uploads later.
 
 **Tests.** `TestCommitsBetweenRollbacksFreeDiscardedChunks` and `TestDiscardedChunksDelayEarlyUploadsUntilCheckpoint`. `TestEndOfOwnerFreesChunksOfUncommittedTransaction` shows the open part.
+
+## A second route
+
+A model that tested the fix filled the disks with `ROLLBACK TO`, and with a failed statement, in a transaction that then committed a small change. The fix had looked only for transactions without a commit.
+Any end of a transaction now marks its early chunks, unless its own record starts a checkpoint (`TestSmallCommitFreesTheChunksOfItsTransaction`).

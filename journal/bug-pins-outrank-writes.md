@@ -9,3 +9,7 @@
 **Cost.** Such a reader loses its transaction. A file system without holes returns the space only when the last saved block is released.
 
 **Tests.** `TestPinsEndBeforeWriteIsRefusedForSpace`.
+
+## A regression of the fix
+
+A model that tested the fix lost a pin although no write would have been refused: a fold asked for the free space only to choose its mode, and that question ended pins. Only a check that would refuse a write ends them now. The test has that case too.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -264,5 +265,29 @@ func TestRegressionTimeoutIsNoCorruption(t *testing.T) {
 			return &quorum.CorruptBlockError{}
 		})
 		s.requireError("read that ends after one corrupt copy", err, quorum.ErrUnavailable)
+	})
+}
+
+// A checkpoint has passed the chunks, and only A still has the reader's pin.
+func TestCorruptCopyOfFreedChunkIsNoCorruption(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		unblock := s.blockCheckpoints()
+		owner, process := s.openOn("ABC"), s.startOperator()
+		defer process.Close()
+		s.requireSuccess("commit chunks", owner.fillBlocks(0, chunkedBlockCount, 'c'))
+		reader, err := process.volumes.OpenReader(s.ctx, s.model.name)
+		s.requireSuccess("open a reader", err)
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin a read", err)
+		s.blockMessages(selectTypes("BCDE", &wire.PinChunks{}))
+		unblock()
+		s.requireSuccess("close", owner.closeSession())
+		time.Sleep(time.Minute)
+		s.corruptChunks('A')
+		_, err = reader.ReadAt(make([]byte, chunkedBlockCount*blockSize), 0)
+		s.requireError("read", err, quorum.ErrPinLost)
+		s.requireEqual("the database counts as corrupt", errors.Is(err, volume.ErrCorrupt), false)
+		reader.EndRead()
+		s.requireSuccess("close the reader", reader.Close(s.ctx))
 	})
 }

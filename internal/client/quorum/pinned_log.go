@@ -299,8 +299,14 @@ func (p *pinnedLog) hasPin(pin *shardclient.Pin) bool {
 // ReadChunk returns the verified content of a chunk.
 func (p *pinnedLog) ReadChunk(ctx context.Context, id wire.ChunkID) ([]byte, error) {
 	payload, err := logreader.ReadPinnedChunk(ctx, p.client, p.findAddress(new(p.getLog()), id.LSN), id)
-	if errors.Is(err, ErrNoCopy) && errors.Is(err, wire.StatusNotFound) {
-		err = fmt.Errorf("%w: %w", ErrPinLost, err)
+	shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](err)
+	if !isShortfall || !errors.Is(err, ErrNoCopy) || !errors.Is(err, wire.StatusNotFound) {
+		return payload, err
 	}
-	return payload, err
+	holders := slices.DeleteFunc(slices.Clone(shortfall.Failures), func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusNotFound) })
+	if 2*len(holders) < len(shortfall.Failures) {
+		// A checkpoint has freed the chunk, so a corrupt copy of it says nothing about the database.
+		return nil, fmt.Errorf("%w: %w: %s", ErrPinLost, ErrNoCopy, shortfall.Error())
+	}
+	return nil, fmt.Errorf("%w: %w", ErrPinLost, err)
 }

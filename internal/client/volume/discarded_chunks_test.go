@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -21,6 +22,20 @@ func TestCommitsBetweenRollbacksFreeDiscardedChunks(t *testing.T) {
 			if count := len(cluster.chunks); count > 0 {
 				t.Fatalf("%d chunks remain after commit %d, expected 0", count, seed)
 			}
+		}
+	})
+}
+
+// ROLLBACK TO ends in this way.
+func TestSmallCommitFreesTheChunksOfItsTransaction(t *testing.T) {
+	runWithVolume(t, getPreuploadLimits(), func(t *testing.T, cluster *modelCluster, v *Volume) {
+		transaction, chunkCount := beginLargeTransaction(t, cluster, v, generateBytes(1, largeTransactionSize))
+		if err := errors.Join(transaction.Truncate(blockSize), transaction.Commit()); err != nil || chunkCount == 0 {
+			t.Fatalf("the transaction uploaded %d chunks and ended with %v, expected some and no error", chunkCount, err)
+		}
+		synctest.Wait()
+		if count := len(cluster.chunks); count > 0 {
+			t.Fatalf("%d chunks remain after the commit, expected 0", count)
 		}
 	})
 }

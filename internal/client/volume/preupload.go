@@ -151,8 +151,10 @@ func (p *preuploader) reset() {
 	_ = p.stopUploads() // The chunks are discarded.
 	if c := p.committer; len(p.chunks) > 0 {
 		c.state.mutex.Lock()
-		if c.state.memtable.head.LSN < p.usedLSN {
+		// A commit with chunks starts a checkpoint anyway.
+		if memtable := &c.state.memtable; memtable.head.LSN < p.usedLSN || memtable.chunkedBlockCount == 0 {
 			c.checkpointer.discardedLSN = p.usedLSN
+			c.checkpointer.notifyRecordLocked(false)
 		}
 		c.state.mutex.Unlock()
 	}

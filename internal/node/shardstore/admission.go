@@ -56,7 +56,7 @@ func (s *Store) waitForMemory(key Key, deltaSize int) error {
 		select {
 		case <-memoryFreed:
 		case <-timeout:
-			return errors.Join(s.checkSpace(),
+			return errors.Join(s.checkUnreservedSpace(0),
 				fmt.Errorf("%w: %d bytes of deltas await a fold, limit %d", wire.StatusOverloaded, s.pendingSize.Load(), s.getMemoryLimit()))
 		}
 	}

@@ -101,7 +101,7 @@ func (f *fork) copyShard() error {
 	if err != nil {
 		return err
 	}
-	err = cmp.Or(f.admit(destination), s.checkSpace())
+	err = cmp.Or(f.admit(destination), s.checkUnreservedSpace(0))
 	if destination.writeLock.release(); err != nil {
 		return err
 	}

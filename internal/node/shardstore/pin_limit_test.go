@@ -48,6 +48,9 @@ func TestPinsEndBeforeWriteIsRefusedForSpace(t *testing.T) {
 			}
 			return nil
 		})
+		require.NoError(t, r.WritePart(testKey.Name, testKey.Shard, 1, &wire.ShardPart{Base: 2, Target: 3, StreamID: 3, IsLast: true, BlockCount: 1}))
+		require.NoError(t, r.FoldAll())
+		require.NoError(t, r.RenewPin(testKey, oldPinID, pinTimeout), "a pin after a fold that needs no space")
 		other := shardtest.NewHistory(shardstore.Key{Name: "other"}, testLayout, 1)
 		other.Commit(48)
 		require.NoError(t, other.WriteBatch(r.Store, 0))

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -215,8 +216,8 @@ func (s *Store) commitChange(shard *shard, next header, added *run) error {
 	return err
 }
 
-// checkSpace returns an error if the disk is too full for a shard to grow.
-func (s *Store) checkSpace() error { return s.checkUnreservedSpace(0) }
+// checkSpace returns an error if the disk is too full for a shard to grow. It ends no pin.
+func (s *Store) checkSpace() error { return walwire.CheckUnreservedSpace(s.fileSystem, 0) }
 
 // checkSpaceForBatch is checkSpace, except that commits count as a part of the space that is reserved for logs.
 // Only a checkpoint frees them, so they must not keep it from completing.
@@ -230,5 +231,5 @@ func (s *Store) checkSpaceForBatch() error {
 	if spaceErr == nil && s.options.GetCommitLogSize != nil && available+s.options.GetCommitLogSize() >= disk.GetReservedSpace(capacity) {
 		return nil
 	}
-	return err
+	return s.checkUnreservedSpace(0)
 }
