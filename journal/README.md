@@ -27,6 +27,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Commit protocol](commit-protocol.md)
 - [Frames, and what they leave of a commit's cost](commit-stream.md)
 - [Contradictions between the documents](contradictions.md)
+- [What the fixes of release 0.3.1 cost](cost-of-the-0.3.1-fixes.md)
 - [Copies in deltas](copy-operation.md)
 - [What history positions and the new VFS cost](cost-of-histories-and-engine.md)
 - [What the fixes of release 0.2.1 cost on the commit and read paths](cost-of-the-fixes.md)

@@ -156,6 +156,7 @@ func (s *server) drainSessions() {
 // endSessions lets the running transactions end, for timeout at most, and then cancels sessions with cause.
 func endSessions(sessions []*session, timeout time.Duration, cause error) {
 	for _, current := range sessions {
+		current.losses.addLosses(current.worker.ListLosses()) // A worker without connections leaves a draining session at once.
 		current.lowerStatus(engineabi.SessionDraining)
 	}
 	// A transaction that has just found its session active takes its first lock a moment later.

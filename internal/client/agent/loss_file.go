@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
@@ -19,6 +20,7 @@ const lossFilePrefix = "losses."
 // The worker shares that lock through its descriptor, and keeps it until its exit unless the file is empty.
 type lossFile struct {
 	*os.File
+	mutex      sync.Mutex
 	writtenIDs map[string]bool
 }
 
@@ -27,7 +29,7 @@ func createLossFile(directory string) (*lossFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &lossFile{file, map[string]bool{}}
+	created := &lossFile{File: file, writtenIDs: map[string]bool{}}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH); err != nil {
 		return nil, errors.Join(err, created.closeFile())
 	}
@@ -35,6 +37,8 @@ func createLossFile(directory string) (*lossFile, error) {
 }
 
 func (f *lossFile) addLosses(ids []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	for _, id := range ids {
 		if f.writtenIDs[id] {
 			continue
@@ -47,6 +51,8 @@ func (f *lossFile) addLosses(ids []string) {
 }
 
 func (f *lossFile) closeFile() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	if len(f.writtenIDs) > 0 {
 		return f.Close()
 	}
