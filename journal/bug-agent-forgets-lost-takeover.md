@@ -8,7 +8,7 @@ Each session now has a file in the agent's directory, with a line for each loss.
 The first worker with the parameter discards a record that no such file backs.
 
 Keeping the names in the worker's memory would not suffice: an idle worker has no session with the new agent, so another worker could take the database back.
-The first version wrote the file only at each heartbeat and at the session's end. A worker without connections leaves a draining session earlier, and the test then failed in 1 of 30 runs. A drain now writes the file first.
+The first version wrote the file only at each heartbeat and at the session's end. A worker without connections leaves a draining session earlier, which by reading explains one failure of the test in a full run. A drain now writes the file first.
 The cost is a descriptor for each session on both sides. Deleting the directory deletes the records.
 
 `TestLostTakeoverLastsAsLongAsItsWorker` and `TestTakeoverIgnoresALossAfterTheEndOfItsWorkers` show it.
