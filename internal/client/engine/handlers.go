@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -82,7 +83,7 @@ var handlers = [engineabi.OperationCount]handler{
 		processRegistry.failureCount.Add(1)
 		return nil
 	}),
-	engineabi.OpCheckFailure: handleFile(engineabi.SQLiteIOErr, func(f *file, _ Call) error { return f.getFailure() }),
+	engineabi.OpCheckFailure: handleFile(engineabi.SQLiteIOErr, func(f *file, _ Call) error { return cmp.Or(f.database.checkHandover(), f.failure) }),
 	engineabi.OpCheckLease: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error {
 		if err := f.continueTransaction(); err != nil {
 			return err

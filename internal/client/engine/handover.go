@@ -97,7 +97,8 @@ func (d *Database) tryHandover() *handoverRequest {
 	return nil
 }
 
-// checkHandover follows the first lock of a transaction. Either an attempt has seen that lock, or the transaction fails before its first read.
+// checkHandover is GetFailure after the running attempt, during which a successor may have opened the database already.
+// It follows the first lock of a transaction: either an attempt has seen that lock, or the transaction fails before its first read.
 func (d *Database) checkHandover() error {
 	d.handover.attemptMutex.Lock()
 	defer d.handover.attemptMutex.Unlock()
@@ -116,6 +117,7 @@ func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
 		return false, false // Another goroutine has made the attempt.
 	}
 	defer d.endHandoverRequest()
+	processRegistry.failureCount.Add(1) // From the release on, pools must check their connections.
 	if isHandedOver = d.volume.HandOver(context.Background(), d.recordPendingLoss); isHandedOver {
 		d.setFailure(errHandedOver)
 	}
