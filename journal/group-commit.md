@@ -71,5 +71,5 @@ It succeeded, and stored a copy of a discarded row in the attached file. The syn
 ## What remains
 
 - A definite failure of a group, such as `SQLITE_FULL` from the nodes, also ends the read transactions that have seen nothing pending. A size limit that the client knows fails only its own commit.
-- The raw page 1 from `sqlite_dbpage`, and `SQLITE_FCNTL_DATA_VERSION`, can still reflect a pending commit. Neither prepares a `PRAGMA` or calls the VFS.
+- `SQLITE_FCNTL_DATA_VERSION` can [change for a pending commit](bug-first-page-shows-pending-commit.md#what-remains).
 - In a rollback mode, a rollback keeps the write lock while it waits.

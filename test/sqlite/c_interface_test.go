@@ -21,10 +21,10 @@ type cConnection struct {
 	answers *bufio.Scanner
 }
 
-func startCConnection(t *testing.T, cluster *harness.Cluster, programPath, name, parameters string) *cConnection {
+func startCConnection(t *testing.T, cluster *harness.Cluster, programPath, name, parameters string, environment ...string) *cConnection {
 	t.Helper()
 	command := cluster.NewCommand(programPath, harness.BuildExtension(t), "file:"+name+"?vfs=picket&"+parameters)
-	command.Stderr = os.Stderr
+	command.Env, command.Stderr = append(command.Env, environment...), os.Stderr
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
 	output, err := command.StdoutPipe()

@@ -167,9 +167,9 @@ func (g *pendingGroups) checkSharedRecord() {
 	require.EqualValues(g.t, 2, g.coldReader.readStatus(g.t).CommitCount-previousCount, "the number of records")
 }
 
-func (g *pendingGroups) checkFailure(fault commitFault) {
-	t, faults := g.t, &commitFaults{}
-	g.startCommits()
+// failHeldRecords applies fault to the commits of the database, until the caller deletes it from the result.
+func (g *pendingGroups) failHeldRecords(fault commitFault) *commitFaults {
+	faults := &commitFaults{}
 	faults.faults.Store(g.database, fault)
 	faults.refuseCommits(g.proxies)
 	for _, proxy := range g.proxies {
@@ -178,6 +178,13 @@ func (g *pendingGroups) checkFailure(fault commitFault) {
 		}
 	}
 	g.releaseRecords()
+	return faults
+}
+
+func (g *pendingGroups) checkFailure(fault commitFault) {
+	t := g.t
+	g.startCommits()
+	faults := g.failHeldRecords(fault)
 	<-g.commits[0].finished
 	faults.faults.Delete(g.database)
 	validValues := []string{"0", "1"} // The record may still be in flight.

@@ -26,6 +26,15 @@ func startGrowingCommit(t *testing.T) *pendingGroups {
 	return g
 }
 
+// holdLargeRecords passes the records of a small commit.
+func (g *pendingGroups) holdLargeRecords() {
+	for _, proxy := range g.proxies {
+		proxy.Hold(func(message wire.Message) bool {
+			return hasRecords(message) && len(message.(*wire.Append).Records[0].Record.Payload) > 50_000
+		})
+	}
+}
+
 func TestKnownBugGroupCommitOvertakesWaitingWriter(t *testing.T) {
 	t.Parallel()
 	g := startGrowingCommit(t)
@@ -82,11 +91,7 @@ func TestKnownBugDataVersionReflectsPendingCommit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
 	proxies, configPath := cluster.StartMessageProxies()
-	for _, proxy := range proxies {
-		proxy.Hold(func(message wire.Message) bool {
-			return hasRecords(message) && len(message.(*wire.Append).Records[0].Record.Payload) > 50_000
-		})
-	}
+	(&pendingGroups{proxies: proxies}).holdLargeRecords()
 	command := cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/pending_data_version.c")), harness.BuildExtension(t))
 	command.Env = append(command.Env, "PICKET_CONFIG="+configPath)
 	var violation error

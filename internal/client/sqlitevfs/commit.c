@@ -244,6 +244,7 @@ void picket_end_writing(picket_file *file) {
         file->wal->uncommitted_end = 0;
     }
     file->is_deferred = file->is_stored = false;
+    picket_remove_trace_hook(&file->attachment_hook);
     picket_set_file_key(file, KEY_GUARDED_CONNECTION, 0);
     picket_set_file_key(file, KEY_SUPER_JOURNAL_NAME, 0);
 }

@@ -125,6 +125,7 @@ typedef struct picket_file {
     int queue_capacity;
     picket_write_filter written;
     picket_failed_transaction failed_transaction;
+    picket_trace_hook attachment_hook;          // See late_attachment.c.
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;
@@ -284,7 +285,7 @@ int picket_confirm_commit(picket_file *file);
 void picket_end_writing(picket_file *file);
 
 // counters.c
-int picket_await_prepared_counters(picket_file *file);
+int picket_guard_counters(picket_file *file);
 int picket_await_counter(picket_file *file, const char *name);
 
 // failed_transaction.c

@@ -1,24 +1,22 @@
 // Keeps pending commits from reaching a database that is attached during a write transaction.
 //
 // Only a connection without attachments reads pending commits. But an ATTACH can follow, and the
-// first phase of that database's commit can be final, and precede every call to this VFS.
+// first phase of that database's commit can be final. The ATTACH of a local file makes no call to
+// this VFS, and in WAL mode neither does the first phase of an unchanged database. So a trace
+// callback puts the guard of local_guard.c on that file before the next statement.
 #include "glue.h"
 
-static int get_provisional_page(sqlite_pager *pager, uint32_t page_number, void **page, int flags) {
-    picket_file *file = picket_unwrap_database(pager->fd);
-    bool is_writing = pager->eState >= PAGER_WRITER_LOCKED;
-    if (!is_writing || picket_get_schema(file, FIRST_ATTACHED_INDEX) != NULL) {
-        int code = is_writing ? picket_await_pending_commits(file, false) : ABI_OK;
-        if (code != ABI_OK) {
-            *page = NULL;
-            return code;
-        }
-        pager->xGet = file->original_getter;
+static int handle_trace_event(unsigned event, void *context, void *subject, void *detail) {
+    picket_file *file = context;
+    picket_trace_hook hook = file->attachment_hook; // The application's callback can close file.
+    if (event == ABI_TRACE_STMT && picket_guard_local_files(file) != ABI_OK) {
+        hook.sqlite->interrupt(*file->connection);
     }
-    return file->original_getter(pager, page_number, page, flags);
+    picket_forward_trace_event(&hook, event, subject, detail);
+    return 0;
 }
 
-// Accompanies the write lock of file.
+// Follows the grant of the write lock of file. picket_end_writing removes the callback.
 int picket_guard_provisional_reads(picket_file *file) {
     if (picket_get_schema(file, FIRST_ATTACHED_INDEX) != NULL) {
         int code = ABI_OK;
@@ -28,9 +26,14 @@ int picket_guard_provisional_reads(picket_file *file) {
         }
         return code;
     }
-    // The ATTACH of a local file makes no call, but each read of a page passes the getter.
-    return picket_may_group(file) && picket_may_have_read_pending_commits(file) &&
-                   file->pager != NULL
-               ? picket_replace_page_getter(file, get_provisional_page, false)
-               : ABI_OK;
+    // In a rollback mode, the exclusive lock precedes the first phase of every database.
+    if (file->wal == NULL || !picket_may_group(file) ||
+        !picket_may_have_read_pending_commits(file)) {
+        return ABI_OK;
+    }
+    picket_remove_trace_hook(&file->attachment_hook);
+    return picket_install_trace_hook(&file->attachment_hook, &file->vfs->sqlite, *file->connection,
+                                     (picket_trace_target){handle_trace_event, file})
+               ? ABI_OK
+               : picket_await_pending_commits(file, false);
 }

@@ -3,7 +3,8 @@
 //
 // In WAL mode and with journal_mode=OFF, the first phase of that file's commit is final, and may
 // precede every call of the commit to this VFS. So the write lock of a Picket database puts a guard
-// on the connection's local files. It refuses their commits while a Picket database has changes.
+// on the connection's local files. It refuses their commits while a Picket database has changes,
+// and delays them until the pending commits that the transaction can have read are durable.
 #include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
@@ -94,12 +95,25 @@ static bool has_committable_changes(const picket_file *file) {
     return file->pager->eState >= PAGER_WRITER_CACHEMOD && file->pager->eState != PAGER_ERROR;
 }
 
+static bool has_provisional_reads(const picket_file *file) {
+    return file->pager->eState == PAGER_WRITER_LOCKED && picket_may_group(file) &&
+           picket_may_have_read_pending_commits(file);
+}
+
+static int check_final_write(const file_guard *guard) {
+    uint64_t key = (uintptr_t)get_connection(guard);
+    if (picket_find_file(KEY_GUARDED_CONNECTION, key, has_committable_changes) != NULL) {
+        return CALL_ENGINE(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
+    }
+    picket_file *reader = picket_find_file(KEY_GUARDED_CONNECTION, key, has_provisional_reads);
+    return reader != NULL ? picket_await_pending_commits(reader, false) : ABI_OK;
+}
+
 static int write_guarded_file(abi_file *file, const void *data, int size, abi_int64 offset) {
     file_guard *guard = find_guard(file);
-    if (is_final_write(guard, data, size) &&
-        picket_find_file(KEY_GUARDED_CONNECTION, (uintptr_t)get_connection(guard),
-                         has_committable_changes) != NULL) {
-        return CALL_ENGINE(guard->vfs, OP_REFUSE_LOCAL_COMMIT);
+    int code = is_final_write(guard, data, size) ? check_final_write(guard) : ABI_OK;
+    if (code != ABI_OK) {
+        return code;
     }
     record_changes(guard);
     return guard->original->xWrite(file, data, size, offset);

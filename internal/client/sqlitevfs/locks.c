@@ -83,7 +83,7 @@ static int raise_level(picket_file *file, int level) {
         code = check_new_level(file, previous_level);
     }
     if (code == ABI_OK && previous_level == ABI_LOCK_NONE) {
-        code = picket_await_prepared_counters(file);
+        code = picket_guard_counters(file);
     }
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
         code = picket_check_failed_transaction(file);

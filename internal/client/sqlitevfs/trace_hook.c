@@ -9,9 +9,15 @@ enum { SEARCH_SIZE = 448 }; // The fields end before offset 300, and the structu
 // The private flags of sqlite3_trace and sqlite3_profile, and a mask that no statement sees.
 enum { LEGACY_TRACE_FLAG = 0x40, LEGACY_PROFILE_FLAG = 0x80, PROBE_MASK = 0x2e };
 
+static int dispatch_event(unsigned event, void *hook, void *subject, void *detail) {
+    picket_trace_target target = ((picket_trace_hook *)hook)->own_target;
+    return target.callback(event, target.context, subject, detail);
+}
+
 bool picket_install_trace_hook(picket_trace_hook *hook, const abi_routines *sqlite,
-                               sqlite3 *connection, picket_trace_target target) {
-    *hook = (picket_trace_hook){.sqlite = sqlite, .own_target = target};
+                               sqlite3 *connection, picket_trace_target own_target) {
+    *hook = (picket_trace_hook){.sqlite = sqlite, .own_target = own_target};
+    picket_trace_target target = {dispatch_event, hook};
     unsigned char *fields = (unsigned char *)connection, original[SEARCH_SIZE], probed[SEARCH_SIZE];
     memcpy(original, fields, SEARCH_SIZE);
     if (sqlite->trace_v2 == NULL ||
@@ -36,16 +42,35 @@ bool picket_install_trace_hook(picket_trace_hook *hook, const abi_routines *sqli
     return false;
 }
 
+// The fields that lead to a hook: those of the connection, or of the hook in front of it.
+typedef struct {
+    picket_trace_target *target;
+    unsigned char *mask;
+} hook_link;
+
+// The result's target is NULL unless hook is installed.
+static hook_link find_link(const picket_trace_hook *hook) {
+    hook_link link = {hook->target, hook->mask};
+    while (link.target != NULL && link.target->callback == dispatch_event) {
+        picket_trace_hook *next = link.target->context;
+        if (next == hook) {
+            return link;
+        }
+        link = (hook_link){&next->previous_target, &next->previous_mask};
+    }
+    return (hook_link){0};
+}
+
 bool picket_is_trace_hook_installed(const picket_trace_hook *hook) {
-    return hook->target != NULL && hook->target->callback == hook->own_target.callback &&
-           hook->target->context == hook->own_target.context;
+    return find_link(hook).target != NULL;
 }
 
 void picket_remove_trace_hook(picket_trace_hook *hook) {
-    if (picket_is_trace_hook_installed(hook)) {
-        *hook->target = hook->previous_target;
-        *hook->mask =
-            (hook->previous_mask & ~LEGACY_PROFILE_FLAG) | (*hook->mask & LEGACY_PROFILE_FLAG);
+    hook_link link = find_link(hook);
+    if (link.target != NULL) {
+        *link.target = hook->previous_target;
+        *link.mask =
+            (hook->previous_mask & ~LEGACY_PROFILE_FLAG) | (*link.mask & LEGACY_PROFILE_FLAG);
     }
     hook->target = NULL;
 }

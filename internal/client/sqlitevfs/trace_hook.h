@@ -22,10 +22,11 @@ typedef struct {
 
 #pragma GCC visibility push(hidden)
 
-// Makes SQLite call target at the start of each statement, and for the application's events.
-// Returns false if SQLite is built without tracing.
+// Makes SQLite call own_target at the start of each statement, and for the application's events.
+// Returns false if SQLite is built without tracing. A connection can have several hooks, which are
+// removed in any order. hook must keep its address until then.
 bool picket_install_trace_hook(picket_trace_hook *hook, const abi_routines *sqlite,
-                               sqlite3 *connection, picket_trace_target target);
+                               sqlite3 *connection, picket_trace_target own_target);
 
 // It is false once the application has set another callback.
 bool picket_is_trace_hook_installed(const picket_trace_hook *hook);

@@ -74,7 +74,7 @@ static int begin_read(picket_file *file) {
         STORE(file->state->claims.read_mark,
               backfill_count == frame_count ? MAIN_FILE_MARK : (int32_t)frame_count);
         if ((code = picket_check_handover(file)) == ABI_OK) {
-            code = picket_await_prepared_counters(file);
+            code = picket_guard_counters(file);
         }
         file->wal->is_relocking = has_changed && code == ABI_OK;
     }
@@ -130,9 +130,6 @@ static int lock_writer(picket_file *file) {
         code = picket_check_lease(file);
     }
     if (code == ABI_OK) {
-        code = picket_guard_provisional_reads(file);
-    }
-    if (code == ABI_OK) {
         code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
     // SQLite would detect this by a change of the index header.
@@ -140,6 +137,8 @@ static int lock_writer(picket_file *file) {
         (void)unlock_writer(file);
         (void)picket_refuse_lock(file, ABI_LOCK_RESERVED);
         code = ABI_BUSY_SNAPSHOT;
+    } else if (code == ABI_OK && (code = picket_guard_provisional_reads(file)) != ABI_OK) {
+        (void)unlock_writer(file);
     }
     return code;
 }

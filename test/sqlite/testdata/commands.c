@@ -3,6 +3,7 @@
 //
 //     serialize PATH    Writes the image of main to PATH, and answers with its size or with NULL.
 //     size              Answers with the xFileSize of main.
+//     backup            Copies one page of main, and answers with the result code.
 //     try SQL           Runs SQL, and answers with its result code.
 //     Any other line    Is SQL, and is answered with its last value.
 #include <string.h>
@@ -37,6 +38,14 @@ static void get_file_size(sqlite3 *connection, char *answer) {
     sprintf(answer, "%lld", size);
 }
 
+static void copy_first_page(sqlite3 *connection, char *answer) {
+    sqlite3 *destination = open_database(":memory:", NULL);
+    sqlite3_backup *backup = sqlite3_backup_init(destination, "main", connection, "main");
+    sprintf(answer, "%d", sqlite3_backup_step(backup, 1) & 0xff);
+    sqlite3_backup_finish(backup);
+    sqlite3_close(destination);
+}
+
 int main(int argument_count, char **arguments) {
     load_extension(arguments[1]);
     sqlite3 *connection = open_database(arguments[2], NULL);
@@ -48,6 +57,8 @@ int main(int argument_count, char **arguments) {
             write_image(connection, line + strlen("serialize "), answer);
         } else if (strcmp(line, "size") == 0) {
             get_file_size(connection, answer);
+        } else if (strcmp(line, "backup") == 0) {
+            copy_first_page(connection, answer);
         } else if (strncmp(line, "try ", strlen("try ")) == 0) {
             sprintf(answer, "%d",
                     sqlite3_exec(connection, line + strlen("try "), NULL, NULL, NULL));
