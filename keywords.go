@@ -48,8 +48,13 @@ const (
 	writeQuery
 )
 
+func mayBeBatch(query string) bool {
+	_, tail, _ := strings.Cut(query, ";")
+	return strings.TrimSpace(tail) != ""
+}
+
 func classifyQuery(query string) queryKind {
-	if _, tail, _ := strings.Cut(query, ";"); strings.TrimSpace(tail) != "" {
+	if mayBeBatch(query) {
 		return unknownQuery
 	}
 	kind := unknownQuery

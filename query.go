@@ -3,8 +3,10 @@ package picket
 import (
 	"cmp"
 	"context"
+	"database/sql"
 	"database/sql/driver"
 	"errors"
+	"io"
 	"math"
 	"runtime"
 	"strings"
@@ -22,11 +24,12 @@ const maxCallerCount = 48
 // finalReadTimeout bounds the first step of a read that follows the commit of its batch and the end of its context.
 const finalReadTimeout = time.Second
 
-// ErrResultDiscarded is the error of a query whose writes are committed, if its context has ended before it could
-// return a row. database/sql returns no row after the end of a context.
-var ErrResultDiscarded = errors.New("picket: the write is committed, but its context has ended before its row was read")
+// ErrResultDiscarded replaces the rows of a query whose writes are committed, if its context has ended before it could
+// return them. database/sql returns no row after the end of a context. It has the code SQLITE_IOERR, as does every
+// other error of Picket after which a write can be stored.
+var ErrResultDiscarded = addResultCode(errors.New("picket: the write is committed, but its context has ended before its row was read"), int(sqlite3.ErrIoErr))
 
-var errBatchInterrupted = addResultCode(errors.New("picket: the context has ended after a part of the batch was committed"), int(sqlite3.ErrInterrupt))
+var errBatchInterrupted = addResultCode(errors.New("picket: the context has ended after a part of the batch was committed"), int(sqlite3.ErrIoErr))
 
 // QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
 func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Rows, error) {
@@ -46,7 +49,7 @@ func (c *Conn) queryBatch(ctx context.Context, query string, arguments []driver.
 	var hasCommitted bool
 	last, lastArguments, err := c.runLeadingStatements(ctx, query, arguments, &hasCommitted)
 	if err != nil {
-		return nil, replaceContextError(err, hasCommitted, errBatchInterrupted)
+		return nil, replaceContextError(err, hasCommitted)
 	}
 	defer func() { // A callback can panic.
 		if rows == nil {
@@ -60,19 +63,26 @@ func (c *Conn) queryBatch(ctx context.Context, query string, arguments []driver.
 		result, err = last.queryStatement(ctx, lastArguments)
 	}
 	if err != nil {
-		return nil, replaceContextError(err, hasCommitted, errBatchInterrupted)
+		return nil, replaceContextError(err, hasCommitted)
+	}
+	if _, isDiscarded := result.(discardedRows); isDiscarded {
+		return result, last.Close()
 	}
 	guarded := c.guardRows(result)
 	guarded.ownStatement = last
 	return guarded, nil
 }
 
-// replaceContextError returns replacement for the error of a context after a commit, which a caller would take for a rollback.
-func replaceContextError(err error, hasCommitted bool, replacement error) error {
-	if hasCommitted && (errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)) {
-		return replacement
+// replaceContextError returns errBatchInterrupted for the error of a context after a commit, which a caller would take for a rollback.
+func replaceContextError(err error, hasCommitted bool) error {
+	if hasCommitted && isContextError(err) {
+		return errBatchInterrupted
 	}
 	return err
+}
+
+func isContextError(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // queryAfterCommit runs s, a read at the end of a batch whose writes are committed.
@@ -84,8 +94,11 @@ func (s *statement) queryAfterCommit(ctx context.Context, arguments []driver.Nam
 		defer cancel()
 	}
 	rows, err := s.queryStatement(stepContext, arguments)
+	if isContextError(err) {
+		rows, err = discardedRows{}, nil
+	}
 	if err != nil {
-		return nil, replaceContextError(err, true, ErrResultDiscarded)
+		return nil, err
 	}
 	return s.connection.checkResultDelivery(ctx, rows)
 }
@@ -149,13 +162,16 @@ func (c *Conn) queryWrite(ctx context.Context, startQuery func(context.Context) 
 	return c.checkResultDelivery(ctx, rows)
 }
 
-// checkResultDelivery returns rows, those of a statement that may have committed, or ErrResultDiscarded.
+// checkResultDelivery returns rows, those of a statement that may have committed, unless Row.Scan could return the error of ctx for them.
 func (c *Conn) checkResultDelivery(ctx context.Context, rows driver.Rows) (driver.Rows, error) {
-	if ctx.Err() != nil && c.AutoCommit() && isInQueryRow() {
-		_ = rows.Close() // Its statement has ended.
-		return nil, ErrResultDiscarded
+	if ctx.Err() == nil || !c.AutoCommit() || !isInQueryRow() {
+		return rows, nil
 	}
-	return rows, nil
+	defer func() { _ = rows.Close() }() // It has nothing left to commit.
+	if row := make([]driver.Value, len(rows.Columns())); len(row) > 0 && errors.Is(rows.Next(row), io.EOF) {
+		return nil, sql.ErrNoRows // Row.Scan would return the same.
+	}
+	return nil, ErrResultDiscarded
 }
 
 // isInQueryRow reports whether a QueryRowContext of database/sql has called the driver. Its Scan would return the

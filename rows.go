@@ -27,6 +27,13 @@ type guardedRows struct {
 	abortedColumns []columnType
 }
 
+// discardedRows replaces the rows of a read that a context has interrupted after the commit of its batch.
+type discardedRows struct{}
+
+func (discardedRows) Columns() []string         { return nil }
+func (discardedRows) Next([]driver.Value) error { return ErrResultDiscarded }
+func (discardedRows) Close() error              { return nil }
+
 type columnType struct {
 	databaseTypeName string
 	scanType         reflect.Type

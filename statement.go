@@ -43,14 +43,17 @@ func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver
 }
 
 func (c *Conn) executeBatch(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
-	if !c.needsGuard(query) {
+	// mattn/go-sqlite3 would return the error of ctx after an earlier statement has committed.
+	if !c.needsGuard(query) && (ctx.Done() == nil || !mayBeBatch(query)) {
 		return c.SQLiteConn.ExecContext(ctx, query, arguments)
 	}
-	last, arguments, err := c.runLeadingStatements(ctx, query, arguments, new(bool))
+	var hasCommitted bool
+	last, arguments, err := c.runLeadingStatements(ctx, query, arguments, &hasCommitted)
 	if err != nil {
-		return nil, err
+		return nil, replaceContextError(err, hasCommitted)
 	}
-	return last.executeAndClose(ctx, arguments)
+	result, err := last.executeAndClose(ctx, arguments)
+	return result, replaceContextError(err, hasCommitted)
 }
 
 // runGuarded calls run, which executes s. It ends the two states in which SQLite would accept a write and not commit it.

@@ -27,7 +27,7 @@ Discarding each pooled connection with an open transaction was rejected again: p
 
 ## What remains
 
-A context can end after the driver has returned, and before `Scan`. database/sql records that error before it calls the driver again, so no driver can prevent it. `Row.Err` is nil in that case.
+[`ErrResultDiscarded`](bug-go-context-error-hides-commit.md) is no success. A context can also end after the driver has returned, and before `Scan`. database/sql records that error before it calls the driver again, so no driver can prevent it. `Row.Err` is nil in that case.
 
 ## Cost
 

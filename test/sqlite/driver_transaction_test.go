@@ -173,13 +173,26 @@ func TestQueryRowReportsCommitAfterContextEnds(t *testing.T) {
 	for _, query := range []string{
 		insertItem + " RETURNING id", "BEGIN;" + insertItem + "; COMMIT", "SAVEPOINT batch;" + insertItem + "; RELEASE batch", insertItem + "; SELECT last_insert_rowid()",
 	} {
-		require.ErrorIs(t, c.QueryRowContext(cancelInCommit(), query).Scan(), picket.ErrResultDiscarded, query)
+		err := c.QueryRowContext(cancelInCommit(), query).Scan()
+		require.ErrorIs(t, err, picket.ErrResultDiscarded, query)
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err), query)
 		rows, err := c.QueryContext(cancelInCommit(), query) //nolint:rowserrcheck // Its context has ended.
 		require.NoError(t, err, query)
 		require.NoError(t, rows.Close(), query) //nolint:sqlclosecheck // The next query needs the connection.
 	}
-	require.Equal(t, sqlite3.ErrInterrupt, getCode(c.QueryRowContext(cancelInCommit(), insertItem+";"+insertItem).Scan()))
+	require.Equal(t, sqlite3.ErrIoErr, getCode(c.QueryRowContext(cancelInCommit(), insertItem+";"+insertItem).Scan()))
 	c.expectOutput(countItems, "9")
+	require.Equal(t, sql.ErrNoRows, c.QueryRowContext(cancelInCommit(), "DELETE FROM item WHERE 0 RETURNING id").Scan(new(int)))
+
+	const endlessBatch = insertItem + "; WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers) SELECT max(n) FROM numbers"
+	_, err := c.ExecContext(cancelInCommit(), endlessBatch)
+	require.Equal(t, sqlite3.ErrIoErr, getCode(err), err)
+	rows, err := c.QueryContext(cancelInCommit(), endlessBatch)
+	require.NoError(t, err)
+	defer func() { _ = rows.Close() }() // Its context has ended.
+	require.False(t, rows.Next())
+	require.Error(t, rows.Err())
+	c.expectOutput(countItems, "11")
 }
 
 // database/sql closes the rows after the driver has returned them.
