@@ -26,7 +26,7 @@ Rejected from SQLite's source, and not built:
 A shared in-memory database is listed under its bare name without any call of the VFS, so a lookup could still find one that had the same name and `vfs=picket`. `ATTACH` then attached it, and no write was stored.
 
 The registration now makes two opens that fail in `xFullPathname`, one shared and one private, and so learns the return address of the lookup. That call gets a suffix too, and its result names nothing. `TestAttachWithNameOfSharedMemoryDatabase` fails without that.
-If SQLite is built without optimization, or a VFS wraps Picket, the address may not tell the calls apart. The automatic extension then refuses such an open, but it does not run for `ATTACH`.
+If SQLite is built without optimization, or a VFS wraps Picket, that address is [further up the stack](bug-attach-finds-memory-database.md).
 
 The lookup's only call to the VFS has the same arguments as the call that names a private cache. An earlier attempt gave both a constant suffix, which `xOpen` turned into a URI parameter in SQLite's copy of the name.
 That fixed the case, but every VFS that wraps Picket then saw the suffix. A model that tested it appended a tenant's name in its wrapper, and two tenants silently shared one database. A wrapper that copied the name could not create one.

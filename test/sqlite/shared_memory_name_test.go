@@ -3,6 +3,8 @@ package sqlite_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
 // The in-memory database inherits the VFS of its connection, so a lookup of a shared cache by the bare name would find it.
@@ -16,4 +18,9 @@ func TestAttachWithNameOfSharedMemoryDatabase(t *testing.T) {
 	second.expectOutput("SELECT count(*) FROM other.sqlite_schema", "0")
 	second.executeStatements(createOtherItems, insertItems("entry", 1, 1))
 	openConnection(t, cluster, name+"?mode=ro").expectOutput("SELECT count(*) FROM entry", "1")
+}
+
+func TestAttachThroughWrapperWithNameOfSharedMemoryDatabase(t *testing.T) {
+	t.Parallel()
+	runCommand(t, startCluster(t).NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/wrapper.c")), harness.BuildExtension(t), "attach"))
 }

@@ -6,7 +6,8 @@
 // gets a unique suffix, and so no lookup finds it. A private open has only one call.
 //
 // A shared in-memory database is listed under its bare name, so the lookup needs a suffix too. Only
-// its return address tells that call from the one of a private open.
+// its call stack tells that call from the one of a private open.
+#include <execinfo.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -28,52 +29,94 @@ static int refuse_name(abi_vfs *base, const char *cause) {
 }
 
 static const char probe_name[] = {NAME_SUFFIX_SEPARATOR, '?', NAME_SUFFIX_SEPARATOR, '\0'};
-static const void *probe_caller; // probe_mutex protects it.
+
+// The return addresses of a call, innermost first. The capacity allows for a VFS in an interpreter.
+enum { MAX_CALLER_COUNT = 128 };
+typedef struct {
+    void *addresses[MAX_CALLER_COUNT];
+    int count;
+} call_stack;
+
 static pthread_mutex_t probe_mutex = PTHREAD_MUTEX_INITIALIZER;
+static __thread call_stack *probe_stack; // NULL except during probe_open.
+static bool needs_whole_stack;           // probe_mutex protects it.
 
-// The return address of the lookup in each copy of SQLite.
-typedef struct lookup_site {
+// A return address in a copy of SQLite that only one of the two calls has on its stack.
+typedef struct call_site {
     const void *address;
-    const struct lookup_site *next;
-} lookup_site;
+    bool is_lookup;
+    const struct call_site *next;
+} call_site;
 
-static const lookup_site *_Atomic lookup_sites;
+static const call_site *_Atomic call_sites;
 
-// Returns the address to which xFullPathname returns first in an open with cache_flag.
-static const void *probe_open(const abi_routines *sqlite, int cache_flag) {
-    sqlite3 *connection = NULL;
-    probe_caller = NULL;
-    (void)sqlite->open_v2(probe_name, &connection, ABI_OPEN_READONLY | cache_flag, "picket");
-    (void)sqlite->close(connection);
-    return probe_caller;
+static void add_call_site(const void *address, bool is_lookup) {
+    call_site *site = malloc(sizeof *site);
+    if (site != NULL) {
+        *site = (call_site){address, is_lookup, call_sites};
+        call_sites = site;
+    }
 }
 
-// Follows the registration. The addresses are equal without shared caches, or without optimization.
+// Records the stack of the first xFullPathname in an open with cache_flag.
+static void probe_open(const abi_routines *sqlite, int cache_flag, call_stack *stack) {
+    sqlite3 *connection = NULL;
+    stack->count = 0;
+    probe_stack = stack;
+    (void)sqlite->open_v2(probe_name, &connection, ABI_OPEN_READONLY | cache_flag, "picket");
+    (void)sqlite->close(connection);
+    probe_stack = NULL;
+}
+
+static bool probe_call_sites(const abi_routines *sqlite, bool uses_whole_stack) {
+    call_stack shared, private;
+    needs_whole_stack = uses_whole_stack;
+    probe_open(sqlite, ABI_OPEN_SHAREDCACHE, &shared);
+    probe_open(sqlite, ABI_OPEN_PRIVATECACHE, &private);
+    for (int index = 0; index < shared.count && index < private.count; index++) {
+        if (shared.addresses[index] != private.addresses[index]) {
+            add_call_site(shared.addresses[index], true);
+            add_call_site(private.addresses[index], false);
+            return true;
+        }
+    }
+    return false;
+}
+
+// Follows the registration. Without optimization, both calls have the same innermost address.
 void picket_find_cache_lookup(const abi_routines *sqlite) {
     pthread_mutex_lock(&probe_mutex);
-    const void *shared_caller = probe_open(sqlite, ABI_OPEN_SHAREDCACHE);
-    const void *private_caller = probe_open(sqlite, ABI_OPEN_PRIVATECACHE);
-    lookup_site *site =
-        private_caller != NULL && shared_caller != private_caller ? malloc(sizeof *site) : NULL;
-    if (site != NULL) {
-        *site = (lookup_site){shared_caller, lookup_sites};
-        lookup_sites = site;
+    if (!probe_call_sites(sqlite, false)) {
+        (void)probe_call_sites(sqlite, true);
     }
     pthread_mutex_unlock(&probe_mutex);
 }
 
-static bool is_cache_lookup(const void *caller) {
-    const lookup_site *site = lookup_sites;
-    while (site != NULL && site->address != caller) {
+static const call_site *find_call_site(const void *address) {
+    const call_site *site = call_sites;
+    while (site != NULL && site->address != address) {
         site = site->next;
     }
-    return site != NULL;
+    return site;
+}
+
+// A VFS that wraps this one puts its own frames in between.
+static bool is_cache_lookup(const void *caller) {
+    const call_site *site = find_call_site(caller);
+    call_stack stack;
+    stack.count = site == NULL ? backtrace(stack.addresses, MAX_CALLER_COUNT) : 0;
+    for (int index = 0; site == NULL && index < stack.count; index++) {
+        site = find_call_site(stack.addresses[index]);
+    }
+    return site != NULL && site->is_lookup;
 }
 
 int picket_resolve_name(abi_vfs *base, const char *name, int capacity, char *output) {
     static _Atomic unsigned long long suffix_count;
-    if (strcmp(name, probe_name) == 0) {
-        probe_caller = __builtin_return_address(0);
+    if (strcmp(name, probe_name) == 0 && probe_stack != NULL) {
+        probe_stack->addresses[0] = __builtin_return_address(0);
+        probe_stack->count =
+            needs_whole_stack ? backtrace(probe_stack->addresses, MAX_CALLER_COUNT) : 1;
         return ABI_CANTOPEN;
     }
     if (strchr(name, NAME_SUFFIX_SEPARATOR) != NULL) {

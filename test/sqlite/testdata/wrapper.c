@@ -1,4 +1,4 @@
-// Scenarios that intercept the VFS. Usage: wrapper EXTENSION_PATH wrap|restart|shrink
+// Scenarios that intercept the VFS. Usage: wrapper EXTENSION_PATH wrap|attach|restart|shrink
 #include <string.h>
 
 #include "connection.h"
@@ -45,6 +45,34 @@ static void wrap_vfs(void) {
     wrapper_vfs.xOpen = open_wrapper;
     sqlite3_vfs_register(&wrapper_vfs, 0);
     expect_result(open_database("wrap", "wrapper"), "SELECT * FROM item", SQLITE_CANTOPEN);
+}
+
+// Unlike a tail call, this hides SQLite's return address from Picket.
+static int resolve_wrapped_name(sqlite3_vfs *vfs, const char *name, int capacity, char *output) {
+    return picket_vfs->xFullPathname(picket_vfs, name, capacity, output) == SQLITE_OK
+               ? SQLITE_OK
+               : SQLITE_CANTOPEN;
+}
+
+static int open_unchanged(sqlite3_vfs *vfs, const char *name, sqlite3_file *file, int flags,
+                          int *out_flags) {
+    return picket_vfs->xOpen(picket_vfs, name, file, flags, out_flags);
+}
+
+static void attach_beside_memory_database(void) {
+    picket_vfs = sqlite3_vfs_find("picket");
+    wrapper_vfs = *picket_vfs;
+    wrapper_vfs.zName = "wrapper";
+    wrapper_vfs.xFullPathname = resolve_wrapped_name;
+    wrapper_vfs.xOpen = open_unchanged;
+    sqlite3_vfs_register(&wrapper_vfs, 0);
+    expect_result(open_database("file:attached?mode=memory&cache=shared", "wrapper"),
+                  "CREATE TABLE unstored(value)", SQLITE_OK);
+    expect_result(open_database(":memory:", NULL),
+                  "ATTACH 'file:attached?vfs=wrapper&cache=shared' AS other;"
+                  "CREATE TABLE other.stored(value)",
+                  SQLITE_OK);
+    expect_result(open_database("attached", "picket"), "SELECT * FROM stored", SQLITE_OK);
 }
 
 static void increment_value(void) {
@@ -113,6 +141,7 @@ int main(int argument_count, char **arguments) {
                   "PRAGMA journal_mode=WAL; CREATE TABLE item(value); INSERT INTO item VALUES (0)",
                   SQLITE_OK);
     (strcmp(arguments[2], "wrap") == 0     ? wrap_vfs
+     : strcmp(arguments[2], "attach") == 0 ? attach_beside_memory_database
      : strcmp(arguments[2], "shrink") == 0 ? shrink_in_read
                                            : restart_in_checkpoint)();
     return 0;
