@@ -171,12 +171,7 @@ func (h *walHandle) tryGroupFrames(size int64) (isGrouped bool, err error) {
 		}
 	}
 	snapshot := h.getNextSnapshot(size)
-	head := snapshot
-	if head.FrameCount >= restartFrameCount && d.hasPendingCommits() {
-		head.FrameCount = 0
-		d.state.BackfillCount.Store(0)
-	}
-	if isGrouped, err = h.file.tryGroupCommit(writes, head); isGrouped && err == nil {
+	if isGrouped, err = h.file.tryGroupCommit(writes, h.prepareHead(snapshot)); isGrouped && err == nil {
 		h.state.Snapshot = snapshot
 	}
 	return isGrouped, err

@@ -147,6 +147,9 @@ func (h *walHandle) storeFrame(page []byte, offset int64, pageNumber uint32) err
 	if err != nil {
 		return err
 	}
+	if int64(h.state.Snapshot.FrameCount)+int64(frameIndex) >= maxFrameCount {
+		return errFrameLimit
+	}
 	h.state.HasFrames = true
 	if pageNumber != 0 && h.streamFrame(page, frameIndex, pageNumber-1) {
 		return nil

@@ -11,7 +11,15 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
+const (
+	// maxRetainedFrameCount bounds the frames that readers keep in the WAL before a commit, and so each connection's WAL index.
+	maxRetainedFrameCount = 1 << 15
+	// maxFrameCount keeps each frame count a valid read mark. Only a writer that never ends its read transaction reaches it.
+	maxFrameCount = engineabi.NoReadMark - 1
+)
+
 var (
+	errFrameLimit      = fmt.Errorf("the connection has written %d WAL frames beside a running statement: reset that statement", maxFrameCount)
 	errAbandonedCommit = fmt.Errorf("%w: SQLite reported an error, such as SQLITE_NOMEM, for a commit that is stored", quorum.ErrFailed)
 	errRevokedSnapshot = errors.New("the statement has outlasted a failed commit: reset it")
 )
@@ -39,6 +47,17 @@ func (h *walHandle) advanceSnapshotLocked(head engineabi.Snapshot) {
 func (h *walHandle) getNextSnapshot(size int64) engineabi.Snapshot {
 	previous := h.state.Snapshot
 	return engineabi.Snapshot{CommitNumber: previous.CommitNumber + 1, Size: size, FrameCount: previous.FrameCount + uint32(len(h.framePages)), PageSize: uint32(h.pageSize)}
+}
+
+// prepareHead returns the head to publish for snapshot, the result of a commit. It restarts a WAL that SQLite cannot restart.
+// No reader needs its frames, and the writer keeps its own frame count until its next read transaction.
+func (h *walHandle) prepareHead(snapshot engineabi.Snapshot) engineabi.Snapshot {
+	d := h.database
+	if h.state.Snapshot.FrameCount >= maxRetainedFrameCount || snapshot.FrameCount >= restartFrameCount && d.hasPendingCommits() {
+		snapshot.FrameCount = 0
+		d.state.BackfillCount.Store(0)
+	}
+	return snapshot
 }
 
 // commit makes the frames durable, with a database of size bytes, and then visible to the other connections.
@@ -87,11 +106,12 @@ func (h *walHandle) commitSerially(size int64) error {
 		d.versions.DropFailedCommit(commitNumber)
 		return err
 	}
-	head := h.getNextSnapshot(size)
+	snapshot := h.getNextSnapshot(size)
 	h.discardFrames()
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
-	h.advanceSnapshotLocked(d.publishHeadLocked(head))
+	snapshot.CommitNumber = d.publishHeadLocked(h.prepareHead(snapshot)).CommitNumber
+	h.advanceSnapshotLocked(snapshot)
 	if savesVersions {
 		d.dropUnusedVersionsLocked()
 	}

@@ -5,6 +5,7 @@ import "github.com/pumice-fleetworks/picket/internal/client/engineabi"
 // A checkpoint has no pages to copy, because the volume has every commit. It only advances the backfill count, after which a writer
 // restarts the WAL, and that bounds each connection's WAL index. Readers block both steps exactly when they would on a local
 // file, so that PRAGMA wal_checkpoint and sqlite3_wal_hook give the same answers, and the blocking modes wait for the same readers.
+// Beyond maxRetainedFrameCount, a commit restarts the WAL despite them.
 
 // findReadMarksLocked summarizes the read transactions of the connections other than f.
 func (f *file) findReadMarksLocked() (lowestMark int32, hasMainFileReader bool) {

@@ -29,6 +29,8 @@ writers[0].executescript(f"""PRAGMA page_size=512; PRAGMA journal_mode=WAL;
 initial_mib = get_address_space_mib()
 for index, writer in enumerate(2 * writers):
     reader = readers[index % 2]
+    if reader.in_transaction:  # Its snapshot has outlasted two commits.
+        assert reader.execute("SELECT min(version), max(version) FROM item").fetchall() == [(index, index)]
     reader.rollback()
     reader.execute("BEGIN")
     reader.execute("SELECT version FROM item LIMIT 1").fetchall()
