@@ -26,8 +26,8 @@ The setting of `.bail` is private. But the shell prints the error of a statement
 An exit at the end of the failed statement was rejected: `.sha3sum` runs its query through the function that runs the input, so that would also end the shell after an ordinary failed query.
 A model that tested this found that `.open` cleared the message of a reported failure, so the shell exited there. The open now records that it has seen one.
 
-Without `-bail`, the command can still print wrong output, and commands that prepare no statement, such as `.system`, still run.
+Without `-bail`, the command could still [print wrong output](bug-dot-command-prints-wrong-output.md).
 
 ## Tests
 
-`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It runs with `-bail` and with `.bail on`, and shows the wrong output that remains.
+`TestShellReportsFailedReads` fails each request of three commands in turn, and fails without the fix. It runs with `-bail` and with `.bail on`.

@@ -12,7 +12,7 @@
 enum { MAX_FRAME_COUNT = 48 };
 
 typedef struct {
-    uintptr_t function, caller;
+    uintptr_t function, caller, calling_function;
     int frame_count;
     bool is_found;
 } stack_search;
@@ -21,18 +21,33 @@ static _Unwind_Reason_Code visit_frame(struct _Unwind_Context *context, void *ar
     stack_search *search = argument;
     if (search->is_found) {
         search->caller = _Unwind_GetIP(context);
+        search->calling_function = _Unwind_GetRegionStart(context);
         return _URC_END_OF_STACK;
     }
     search->is_found = _Unwind_GetRegionStart(context) == search->function;
     return ++search->frame_count < MAX_FRAME_COUNT ? _URC_NO_REASON : _URC_END_OF_STACK;
 }
 
-const void *picket_find_caller(abi_function function) {
+static stack_search search_stack(abi_function function) {
     stack_search search = {.function = (uintptr_t)function};
     if (function != NULL) { // SQLite can be built without it.
         _Unwind_Backtrace(visit_frame, &search);
     }
-    return (const void *)search.caller;
+    return search;
+}
+
+const void *picket_find_caller(abi_function function) {
+    return (const void *)search_stack(function).caller;
+}
+
+abi_function picket_find_calling_function(abi_function function) {
+    return (abi_function)search_stack(function).calling_function;
+}
+
+bool picket_is_innermost(abi_function inner, abi_function outer) {
+    stack_search inner_search = search_stack(inner), outer_search = search_stack(outer);
+    return inner_search.is_found &&
+           (!outer_search.is_found || inner_search.frame_count < outer_search.frame_count);
 }
 
 typedef struct {

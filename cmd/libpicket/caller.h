@@ -11,6 +11,12 @@
 // and otherwise NULL. It needs the unwind tables of the frames in between.
 const void *picket_find_caller(abi_function function);
 
+// Returns the function that has called function, under the same conditions.
+abi_function picket_find_calling_function(abi_function function);
+
+// Reports whether this thread is within inner, and has not called outer since its last call of it.
+bool picket_is_innermost(abi_function inner, abi_function outer);
+
 // Returns an address in the innermost caller that is in neither the extension nor the shared
 // object of slots, or NULL.
 const void *picket_find_external_caller(const abi_function *slots);

@@ -26,6 +26,9 @@ static char error_line[8192];
 // A read has failed, and error_line will show whether the shell has reported that.
 static bool has_unchecked_failure;
 
+// The shell's private functions that run a dot-command, and the input that contains it.
+static abi_function command_function, input_function;
+
 static int find_shell_function(void *is_found, int column_count, char **values, char **names) {
     *(bool *)is_found |= values != NULL && strcmp(values[0], "shell_add_schema") == 0;
     return ABI_OK;
@@ -62,6 +65,8 @@ bool picket_detect_shell(sqlite3 *loader, const abi_function *slots) {
     if (is_found && !is_shell) {
         is_shell = true;
         setvbuf(stderr, error_line, _IOLBF, sizeof error_line - 1);
+        command_function = picket_find_calling_function(slots[SLOT_load_extension]); // .load
+        input_function = picket_find_calling_function(command_function);
     }
     return is_found;
 }
@@ -157,14 +162,6 @@ static bool has_bail_option(void) {
     return is_found;
 }
 
-static void handle_failed_read(void) {
-    if (!has_reported_failure && has_bail_option()) {
-        exit_for_failed_read();
-    }
-    (void)picket_take_failed_open(); // It clears error_line.
-    has_unchecked_failure = true;
-}
-
 // The shell prints the error of a statement before it prepares the next one, and then obeys .bail,
 // whose setting is private. So a failure without a message is one that a dot-command has ignored.
 static void exit_if_read_failure_is_ignored(const abi_function *slots) {
@@ -201,6 +198,26 @@ static void record_unseen_transaction(connection_record *record) {
         record->has_uncommitted_write =
             picket_has_writable_database(record->connection, record->slots);
     }
+}
+
+// .import and .clone have their own transactions, and their own reports.
+static bool is_in_command_without_transaction(void) {
+    connection_record *record;
+    SLIST_FOREACH(record, &records, link) {
+        if (record->connection != NULL && record->is_in_transaction && !record->is_begun_by_input) {
+            return false;
+        }
+    }
+    return picket_is_innermost(command_function, input_function);
+}
+
+// Only an exit keeps a dot-command from printing what it derives from the rows before the failure.
+static void handle_failed_read(void) {
+    if (!has_reported_failure && (has_bail_option() || is_in_command_without_transaction())) {
+        exit_for_failed_read();
+    }
+    (void)picket_take_failed_open(); // It clears error_line.
+    has_unchecked_failure = true;
 }
 
 static void record_close(void *record) { ((connection_record *)record)->connection = NULL; }

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestShellReportsFailedReads(t *testing.T) {
@@ -54,20 +53,22 @@ func TestShellReportsFailedReads(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement and .open")
 
+		scriptPath := filepath.Join(t.TempDir(), "script.sql")
+		require.NoError(t, os.WriteFile(scriptPath, []byte(countItems+";\n"+countItems+";\n"), 0o600))
+		output, err = runShell(1, ".read "+scriptPath)
+		require.Error(t, err)
+		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement of .read")
+
 		t.Run("wrong output", func(t *testing.T) {
 			expectedOutput, err := runShell(0, ".sha3sum")
 			require.NoError(t, err)
-			var violation error
-			for requestNumber := 1; violation == nil; requestNumber++ {
+			for requestNumber := 1; ; requestNumber++ {
 				output, err := runShell(requestNumber, ".sha3sum")
 				if err == nil {
 					break
 				}
-				if !strings.HasPrefix(expectedOutput, output) {
-					violation = fmt.Errorf("output %q, expected a prefix of %q", output, expectedOutput)
-				}
+				require.True(t, strings.HasPrefix(expectedOutput, output), "output %q, expected a prefix of %q", output, expectedOutput)
 			}
-			knownbug.ExpectFailure(t, "without -bail, a dot-command prints wrong output after a failed read", violation)
 		})
 	})
 }

@@ -1,0 +1,21 @@
+# Without -bail, .sha3sum printed a wrong hash
+
+This remained after a model had [fixed the shell's exit status](bug-shell-commands-ignore-failed-reads.md). After a failed read, `.sha3sum` printed the hash of the rows before it, and `.tables` printed nothing. A following `.system` still ran.
+
+## Cause
+
+The extension could not tell a dot-command's statement from one of the input, after whose failure the shell must continue. So it exited only at the next statement.
+
+## Fix
+
+The shell's functions have no symbols, but `.load` is a dot-command. The caller of `sqlite3_load_extension` is thus the function that runs all of them, and its caller reads the input.
+If a read fails within the first, and not within the input of a `.read`, the shell exits at once with the cause (`shell.c`). The transactions of `.import`, `.clone` and `.dump` keep their own reports.
+
+## Cost
+
+An interactive shell exits too, as it does for `.dump`. If `.load` was an argument of the shell, a failed read in the script of a `.read` also ends it.
+A shell that has loaded the extension with `SELECT load_extension` still exits only before its next statement.
+
+## Test
+
+`TestShellReportsFailedReads` fails without the fix.
