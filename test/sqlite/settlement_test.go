@@ -147,12 +147,13 @@ func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
 	c.writer.expectOutput(t, "")
 }
 
+// A subtest's 80 settlements have 10 s for all their round trips through this process's proxies, so no other test or subtest runs beside them.
 func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
-	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5")
 	// Each subtest waits 10 s for its commits to fail, so they all run at once, whatever -parallel says.
 	var subtests sync.WaitGroup
 	defer subtests.Wait()
+	var settlementMutex sync.Mutex
 	for _, clientInterface := range interfaces {
 		for _, isStored := range []bool{false, true} {
 			name := fmt.Sprintf("%s-stored-%t", clientInterface, isStored)
@@ -175,7 +176,9 @@ func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
 					if logPath != "" {
 						checkFailureLog(t, logPath, len(cases))
 					}
+					settlementMutex.Lock()
 					runConcurrently(t, cases[:len(cases)-1], func(t *testing.T, c *settlementCase) { c.checkConnections(t, isStored) })
+					settlementMutex.Unlock()
 					checkSuccessorEndsOwner(t, cluster, &superseded)
 				})
 			})
