@@ -6,11 +6,9 @@
 
 **Fix.** After a rollback no transaction uploads early until a checkpoint has passed the discarded chunks, and the next commit makes that checkpoint due.
 
-**Still open.** Without a later commit or open, the chunks of that one transaction stay. A rollback could append an empty record, but its outcome can be unknown, and it does not help after a kill. A member cannot drop the chunks alone, because a record that it lacks may index them. Neither was built.
-
 **Cost.** One checkpoint after each such rollback. A large transaction that starts before it uploads later.
 
-**Tests.** `TestCommitsBetweenRollbacksFreeDiscardedChunks` and `TestDiscardedChunksDelayEarlyUploadsUntilCheckpoint`. `TestEndOfOwnerFreesChunksOfUncommittedTransaction` shows the open part.
+**Tests.** `TestCommitsBetweenRollbacksFreeDiscardedChunks` and `TestDiscardedChunksDelayEarlyUploadsUntilCheckpoint`.
 
 ## A second route
 

@@ -120,7 +120,9 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 			list.IsLastPage = false
 			break
 		}
-		list.Locks = append(list.Locks, *g.peekLease(database).getState(now))
+		state := g.peekLease(database).getState(now)
+		state.ChunkLSN = database.GetChunkLSN()
+		list.Locks = append(list.Locks, *state)
 	}
 	return list, nil
 }

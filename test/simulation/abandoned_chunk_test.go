@@ -2,10 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
@@ -42,27 +47,148 @@ func TestNextOpenFreesChunksOfKilledOwner(t *testing.T) {
 	}
 }
 
-// Nobody opens the database again.
-func TestEndOfOwnerFreesChunksOfUncommittedTransaction(t *testing.T) {
-	for name, isKilled := range map[string]bool{"rollback and close": false, "kill": true} {
+// startLargeTransaction returns an owner whose open transaction has chunks on the nodes.
+func (s *scenario) startLargeTransaction() (*session, *transaction) {
+	limits := volume.ComputeLimits(smallMemoryBudget)
+	limits.TransferBlockCount = int(s.Layout.StripeBlockCount)
+	owner := s.startClient("owner", limits, s.random, func(*client) {}).requireSession(s.model)
+	running := owner.beginTransaction()
+	running.writeBytes(bytes.Repeat([]byte{1}, 200*blockSize), 0)
+	time.Sleep(3 * time.Second)
+	s.requireEqual("the nodes have chunks", s.sumChunkBytes() > 0, true)
+	return owner, running
+}
+
+// runReclaimer makes passCount passes of a new reclaimer, after the lease of an absent owner has expired.
+func (s *scenario) runReclaimer(passCount int) {
+	databases, reclaimer := s.startLimitedClient(memberLetters).getCatalog(), catalog.Reclaimer{Logger: newLogger("reclaimer")}
+	for range passCount {
+		time.Sleep(2 * s.Lease)
+		s.requireSuccess("free the space", reclaimer.FreeSpace(s.ctx, databases))
+	}
+	time.Sleep(time.Second)
+}
+
+func TestRollbackFreesItsChunks(t *testing.T) {
+	for name, isClosed := range map[string]bool{"idle": false, "closed": true} {
+		for _, isEmpty := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, empty=%t", name, isEmpty), func(t *testing.T) {
+				runScenario(t, func(s *scenario) {
+					if !isEmpty {
+						s.createStripes()
+					}
+					owner, _ := s.startLargeTransaction()
+					if owner.volume.AbortTransaction(); isClosed {
+						s.requireSuccess("close", owner.closeSession())
+					}
+					time.Sleep(2 * s.Lease)
+					s.requireEqual("bytes of chunks", s.sumChunkBytes(), uint64(0))
+					if !isClosed {
+						s.requireSuccess("the next commit", owner.fillBlocks(0, 200, 'n'))
+						owner.client.killProcess()
+					}
+					s.verifyOn(memberLetters, owner)
+				})
+			})
+		}
+	}
+}
+
+// The next transaction uploads its chunks at the LSN of the discarded ones, and a checkpoint precedes its record.
+func TestDiscardedChunksDoNotSeparateNextTransactionFromItsIndex(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner, _ := s.startLargeTransaction()
+		owner.volume.AbortTransaction()
+		next := owner.beginTransaction()
+		next.writeBytes(bytes.Repeat([]byte{2}, 200*blockSize), 0)
+		next.actual.SetPreparation(func() error {
+			time.Sleep(2 * s.Lease)
+			return nil
+		})
+		s.requireSuccess("commit", next.commitWrites(nil))
+		owner.client.killProcess()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+const lapsedOwnerPassCount = 31
+
+func TestReclaimerFreesChunksOfKilledOwner(t *testing.T) {
+	for name, isSpaceLow := range map[string]bool{"after an hour": false, "at once on a nearly full disk": true} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.createStripes()
-				limits := volume.ComputeLimits(smallMemoryBudget)
-				limits.TransferBlockCount = int(s.Layout.StripeBlockCount)
-				owner := s.startClient("owner", limits, s.random, func(*client) {}).requireSession(s.model)
-				owner.beginTransaction().writeBytes(bytes.Repeat([]byte{1}, 200*blockSize), 0)
-				time.Sleep(3 * time.Second)
-				s.requireEqual("the nodes have chunks", s.sumChunkBytes() > 0, true)
-				if isKilled {
-					owner.client.killProcess()
+				owner, _ := s.startLargeTransaction()
+				owner.client.killProcess()
+				if isSpaceLow {
+					s.leaveLittleSpace()
+					s.runReclaimer(1)
 				} else {
-					owner.volume.AbortTransaction()
-					s.requireSuccess("close", owner.closeSession())
+					s.runReclaimer(lapsedOwnerPassCount)
 				}
-				time.Sleep(3 * time.Minute)
-				knownbug.ExpectFailure(t, "the chunks of an uncommitted transaction stay until the next commit or open", checkEqual(s.sumChunkBytes(), uint64(0)))
+				s.requireEqual("bytes of chunks", s.sumChunkBytes(), uint64(0))
+				s.verifyOn(memberLetters, owner)
 			})
 		})
 	}
+}
+
+func (s *scenario) leaveLittleSpace() {
+	s.getMember('A').changeDisk(func(fileSystem *memdisk.FileSystem) {
+		fileSystem.SetCapacity(fileSystem.GetUsedBytes() * 11 / 10)
+	})
+}
+
+// Only C, D and E have the record, and no checkpoint follows it.
+func TestReclaimerKeepsCommitOfKilledOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner, unblockCheckpoints := s.openOn("CDE"), s.blockCheckpoints()
+		s.requireSuccess("commit", owner.fillBlocks(0, chunkedBlockCount, 'c'))
+		owner.client.killProcess()
+		unblockCheckpoints()
+		s.runReclaimer(lapsedOwnerPassCount)
+		s.requireEqual("bytes of chunks", s.sumChunkBytes(), uint64(0))
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+func TestReclaimerSparesTransactionOfLiveOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner, running := s.startLargeTransaction()
+		s.runReclaimer(lapsedOwnerPassCount)
+		s.requireSuccess("commit", running.commitWrites(nil))
+		owner.client.killProcess()
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// commitAfterOutage cuts an owner off from the nodes for passCount passes of a reclaimer, and then commits its large transaction.
+func (s *scenario) commitAfterOutage(passCount int) error {
+	s.createStripes()
+	owner, running := s.startLargeTransaction()
+	unblock := s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Renew{}}})
+	s.runReclaimer(passCount)
+	unblock()
+	time.Sleep(s.Lease)
+	err := running.commitWrites(nil)
+	owner.client.killProcess()
+	s.verifyOn(memberLetters, owner)
+	return err
+}
+
+func TestReclaimerWaitsForDisconnectedOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) { s.requireSuccess("commit", s.commitAfterOutage(lapsedOwnerPassCount-1)) })
+}
+
+func TestKnownBugReclaimerEndsSessionOfDisconnectedOwner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		err := s.commitAfterOutage(lapsedOwnerPassCount)
+		if !errors.Is(err, quorum.ErrFailed) {
+			err = nil
+		}
+		knownbug.ExpectFailure(t, "an owner with chunks needs a reopen after an outage of an hour", err)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -20,30 +21,48 @@ const (
 	firstReclaimDelay = 10 * time.Second
 	// leasesPerReclaimInterval gives 2 minutes with the default lease. Each pass lists every group.
 	leasesPerReclaimInterval = 12
-	// reclaimBudgetMiB is small because a name without a database has no content to cache.
+	// reclaimBudgetMiB is small because the reclaimer reads no block twice.
 	reclaimBudgetMiB = 16
+	// defaultPassCount lets an import continue that is paused or disconnected for less than one interval.
+	defaultPassCount = 2
+	// lapsedOwnerPassCount gives one hour. The open ends the connections of an owner that is only paused or disconnected.
+	lapsedOwnerPassCount = 31
+	// With less than lowSpaceFraction of a disk available, other databases need the space of chunks at once.
+	lowSpaceFraction = 1.0 / 8
 )
 
-type reclaimer struct {
-	node     *config.Node
-	logger   *slog.Logger
-	interval time.Duration
-	// epochs has the interrupted names of the previous pass.
-	epochs map[string]uint64
+// Reclaimer frees the space that killed imports, deletes and transactions have left. The zero value needs a Logger.
+type Reclaimer struct {
+	Logger *slog.Logger
+	// sightings has the names that the previous pass has found.
+	sightings map[string]sighting
 }
 
-// RunReclaimer frees the space of killed imports and deletes until ctx ends. Their names have no database, so no
-// application would open them. Every node calls it, and the first one that is up does the work. Two at once are harmless.
+// sighting counts the consecutive passes that have found a name without an owner, under one epoch.
+type sighting struct {
+	epoch     uint64
+	passCount int
+}
+
+// nodeReclaimer runs the passes of one node.
+type nodeReclaimer struct {
+	Reclaimer
+	node     *config.Node
+	interval time.Duration
+}
+
+// RunReclaimer runs a Reclaimer until ctx ends, because no application may ever open those names.
+// Every node calls it, and the first one that is up does the work. Two at once are harmless.
 func RunReclaimer(ctx context.Context, node *config.Node, logger *slog.Logger) {
-	r := reclaimer{node: node, logger: logger, interval: firstReclaimDelay}
+	r := nodeReclaimer{Reclaimer: Reclaimer{Logger: logger}, node: node, interval: firstReclaimDelay}
 	for clock.Sleep(ctx, r.interval) == nil {
 		if err := r.runPass(ctx); err != nil && ctx.Err() == nil {
-			logger.Warn("the search for interrupted imports and deletes failed", "error", err)
+			logger.Warn("the search for interrupted imports, deletes and transactions failed", "error", err)
 		}
 	}
 }
 
-func (r *reclaimer) runPass(ctx context.Context) (err error) {
+func (r *nodeReclaimer) runPass(ctx context.Context) (err error) {
 	defer panics.Capture(&err) // One tenant's stored state must not end the node.
 	databases, err := Connect(&config.Client{Credentials: r.node.Credentials, Nodes: []string{r.node.ListenAddress}, MemoryBudgetMiB: reclaimBudgetMiB})
 	if err != nil {
@@ -57,34 +76,57 @@ func (r *reclaimer) runPass(ctx context.Context) (err error) {
 	r.interval = leasesPerReclaimInterval * clusterMap.LeaseDuration
 	firstIndex := slices.IndexFunc(clusterMap.Nodes, func(node placement.Node) bool { return node.IsUp })
 	if firstIndex < 0 || clusterMap.Nodes[firstIndex].ID != r.node.ID {
+		r.sightings = nil
 		return nil
 	}
-	return r.freeInterruptedNames(ctx, databases)
+	return r.FreeSpace(ctx, databases)
 }
 
-// freeInterruptedNames frees the names that have been interrupted since the previous pass.
-// An import that is paused or disconnected for less than the interval can therefore continue.
-func (r *reclaimer) freeInterruptedNames(ctx context.Context, databases *Catalog) error {
+// FreeSpace is one pass. It frees the names that enough consecutive passes have found.
+func (r *Reclaimer) FreeSpace(ctx context.Context, databases *Catalog) error {
 	states, err := databases.client.ListLockStates(ctx)
 	if err != nil {
 		return err
 	}
-	previousEpochs := r.epochs
-	r.epochs = map[string]uint64{}
+	previousSightings, isSpaceLow := r.sightings, sync.OnceValue(func() bool { return databases.client.HasDiskBelow(ctx, lowSpaceFraction) })
+	r.sightings = map[string]sighting{}
 	for _, state := range states {
-		if !isInterrupted(state) {
+		requiredCount := countRequiredPasses(state, isSpaceLow)
+		if requiredCount == 0 {
 			continue
 		}
-		if r.epochs[state.Name] = state.Lock.Epoch; previousEpochs[state.Name] != state.Lock.Epoch {
+		current := sighting{state.Lock.Epoch, 1}
+		if previous := previousSightings[state.Name]; previous.epoch == current.epoch {
+			current.passCount += previous.passCount
+		}
+		if r.sightings[state.Name] = current; current.passCount < requiredCount {
 			continue
 		}
 		if discardErr := databases.discardUpload(ctx, state.Name); discardErr != nil {
 			err = errors.Join(err, discardErr)
 		} else {
-			r.logger.Info("freed the space of an interrupted import or delete", "database", state.Name)
+			r.Logger.Info("freed the space of an interrupted import, delete or transaction", "database", state.Name)
 		}
 	}
 	return err
+}
+
+// countRequiredPasses returns how many passes must find state before it is freed, or 0 if it has an owner or nothing to free.
+func countRequiredPasses(state wire.LockState, isSpaceLow func() bool) int {
+	// The barrier of an open does not reach a later chunk.
+	hasChunks := state.Checkpoint.LSN < state.ChunkLSN && state.ChunkLSN <= state.Last.LSN+1
+	switch {
+	case isInterrupted(state):
+		return defaultPassCount
+	case !hasChunks || state.RemainingLease > 0:
+		return 0
+	case isSpaceLow():
+		return 1
+	case state.Lock.IsReleased:
+		return defaultPassCount
+	default:
+		return lapsedOwnerPassCount
+	}
 }
 
 // isInterrupted reports whether an incomplete import or delete has no live owner.

@@ -52,7 +52,7 @@ type Log interface {
 	SettleEnd(ctx context.Context, grant Grant, states []*wire.LockState, adoptEpoch func()) error
 	// AppendLateBarrier is called after each successful reacquisition.
 	AppendLateBarrier()
-	// CheckGroupHealth prepares a move out of a degraded group. Only the renewal goroutine calls it.
+	// CheckGroupHealth prepares a move out of a degraded group, and the removal of discarded chunks. Only the renewal goroutine calls it.
 	CheckGroupHealth()
 }
 

@@ -14,12 +14,12 @@ import (
 // GetCheckpointLSN implements logreader.ChunkLocator.
 func (w *Writer) GetCheckpointLSN() uint64 { return w.checkpointLSN.Load() }
 
-// GetCheckpointRequests returns a channel that asks for a call of SetCheckpoint, so that the log can leave a degraded group.
+// GetCheckpointRequests returns a channel that asks for a call of SetCheckpoint, so that the log can leave a degraded group, or to free discarded chunks.
 func (w *Writer) GetCheckpointRequests() <-chan struct{} { return w.checkpointRequests }
 
 // CheckGroupHealth implements lease.Log. It requests at most one checkpoint per lease, because a move can be impossible for long.
 func (w *Writer) CheckGroupHealth() {
-	if w.isLogGroupDegraded() && time.Since(w.checkpointRequestTime) > w.client.GetView().LeaseDuration {
+	if (w.isLogGroupDegraded() || w.hasDiscardedChunks()) && time.Since(w.checkpointRequestTime) > w.client.GetView().LeaseDuration {
 		w.checkpointRequestTime = time.Now()
 		channels.Notify(w.checkpointRequests)
 	}
@@ -27,6 +27,7 @@ func (w *Writer) CheckGroupHealth() {
 
 // SetCheckpoint records durably that the stripes hold every commit up to checkpoint.
 func (w *Writer) SetCheckpoint(ctx context.Context, checkpoint wire.Checkpoint) error {
+	w.passDiscardedChunks()
 	if w.isLogGroupDegraded() {
 		w.leaveGroup()
 	}

@@ -103,8 +103,8 @@ func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	deadline := time.Now().Add(timing.OperationTimeout)
 	w.lock <- struct{}{}
 	err := w.finishOwnRecord(time.Until(deadline))
-	w.chunkLSN = w.getCommitted().LSN + 1
-	request.ID.LSN = w.chunkLSN
+	request.ID.LSN = w.getCommitted().LSN + 1
+	w.chunkLSN.Store(request.ID.LSN)
 	stream := w.selectStream()
 	part := writePart{writer: w, group: w.group, guard: &request.Guard}
 	if w.releaseLock(); err != nil {
@@ -155,4 +155,18 @@ func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error)
 		w.chunks.clearChunks()
 	}
 	return isComplete, nil
+}
+
+// ReleaseChunks follows the end of a transaction, and of all its calls of WriteChunk. No later Append may index those chunks.
+// Members keep them until a checkpoint reaches their LSN, so without a commit the writer provides the record and the checkpoint.
+func (w *Writer) ReleaseChunks() {
+	if lsn := w.chunkLSN.Swap(0); lsn > w.getCommitted().LSN {
+		w.discardedLSN.Store(lsn)
+	}
+}
+
+// hasDiscardedChunks reports whether a checkpoint would free chunks that ReleaseChunks has discarded.
+func (w *Writer) hasDiscardedChunks() bool {
+	lsn := w.discardedLSN.Load()
+	return lsn > w.GetStoredCheckpointLSN() && w.chunkLSN.Load() != lsn
 }

@@ -41,7 +41,7 @@ func (w *Writer) moveLog(next placement.LogGroup, timeout time.Duration) error {
 // isNextLSNReserved reports whether the next record may have to be the index of chunks, or a record of a bulk load.
 func (w *Writer) isNextLSNReserved() bool {
 	last := w.getCommitted()
-	return w.chunkLSN > last.LSN || last.Size == 0
+	return w.chunkLSN.Load() > last.LSN || last.Size == 0
 }
 
 // tryOwnRecord calls appendRecord with the lock held, unless a commit keeps that for long or the lease is not valid.
@@ -91,6 +91,21 @@ func (w *Writer) leaveGroup() {
 	})
 }
 
+// passDiscardedChunks gives the LSN of discarded chunks an empty record, unless a later transaction has used that LSN.
+// No bulk load is running then, because its intent would have that LSN.
+func (w *Writer) passDiscardedChunks() {
+	isNeeded := func() bool { return w.hasDiscardedChunks() && w.discardedLSN.Load() > w.getCommitted().LSN }
+	if !isNeeded() {
+		return
+	}
+	w.tryOwnRecord(func() error {
+		if !isNeeded() {
+			return nil
+		}
+		return w.appendOwnRecord(w.getCommitted().Next, timing.OwnRecordTimeout)
+	})
+}
+
 // PrepareHandover moves the log home if it can. Unlike after MoveLogHome, commits may follow.
 func (w *Writer) PrepareHandover() {
 	w.tryOwnRecord(func() error {
@@ -104,6 +119,7 @@ func (w *Writer) PrepareHandover() {
 // MoveLogHome prepares for Close, so that the next open needs only the home group. No commit
 // may follow. It returns the position that replaces head, the last one that the caller knows.
 func (w *Writer) MoveLogHome(head wire.Position) wire.Position {
+	w.passDiscardedChunks()
 	if committed, inFlight := w.GetPositions(); committed.Next != placement.HomeGroup || inFlight.Next != placement.HomeGroup {
 		w.tryOwnRecord(func() error {
 			w.isClosed = true

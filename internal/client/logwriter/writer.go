@@ -46,6 +46,11 @@ type Writer struct {
 	chunks                         chunkTable
 	hedgeCount, twoCopyCommitCount atomic.Uint64
 
+	// chunkLSN is that of the running transaction's chunks, or 0. An own record would separate them from their index.
+	chunkLSN atomic.Uint64
+	// discardedLSN is that of the last chunks whose transaction has ended without a commit, or 0.
+	discardedLSN atomic.Uint64
+
 	// checkpointLSN is that of the latest checkpoint that the writer has sent.
 	checkpointLSN         atomic.Uint64
 	checkpointRequests    chan struct{}
@@ -61,8 +66,6 @@ type Writer struct {
 	commitCount int
 	// isClosed stops a commit that has raced with MoveLogHome, and whose chunks that may have passed.
 	isClosed bool
-	// chunkLSN is the LSN for which chunks were last written. An own record would separate them from their index.
-	chunkLSN uint64
 	// unfinished is an own record without a quorum, or nil. It changes no content, so it is sent again instead of failing the lease.
 	unfinished *wire.Record
 	// abandonedCommit is the last commit with an unknown outcome. storedCommit is its record, from its quorum until SettleCommit takes it.

@@ -69,10 +69,10 @@ func (c *Client) checkHistory(view *cluster.View) error {
 	return nil
 }
 
-// mergeGroupState adds the state in group to merged. A group other than the home group contributes only its last position.
+// mergeGroupState adds the state in group to merged. A group other than the home group contributes only its last position and its chunks.
 func mergeGroupState(merged, state wire.LockState, group placement.LogGroup) wire.LockState {
 	if group != placement.HomeGroup {
-		state = wire.LockState{Name: state.Name, Last: state.Last, LastEpoch: state.LastEpoch}
+		state = wire.LockState{Name: state.Name, Last: state.Last, LastEpoch: state.LastEpoch, ChunkLSN: state.ChunkLSN}
 	}
 	return commitlog.MergeStates(merged, state)
 }

@@ -110,6 +110,9 @@ func (s *Session) ConfirmChunks(ctx context.Context) (isComplete bool, err error
 	return s.writer.ConfirmChunks(ctx)
 }
 
+// ReleaseChunks follows the end of each transaction that may have called WriteChunk.
+func (s *Session) ReleaseChunks() { s.writer.ReleaseChunks() }
+
 // ReadChunk returns the verified content of a chunk.
 func (s *Session) ReadChunk(ctx context.Context, id wire.ChunkID) ([]byte, error) {
 	return logreader.ReadChunk(ctx, s.lease, s.writer, id)

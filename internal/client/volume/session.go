@@ -35,6 +35,7 @@ type writeSession interface {
 	SettleCommit(ctx context.Context, install func(wire.Record) error) error
 	WriteChunk(payload []byte) (wire.ChunkID, error)
 	ConfirmChunks(context.Context) (isComplete bool, err error)
+	ReleaseChunks()
 	StartBatch(shard placement.ShardIndex, base uint64, target wire.Position) batch
 	SetCheckpoint(context.Context, wire.Checkpoint) error
 	GetCheckpointRequests() <-chan struct{}

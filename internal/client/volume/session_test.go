@@ -208,6 +208,8 @@ func (*modelSession) CheckGrowth(context.Context, uint64) error { return nil }
 
 func (*modelSession) DelayWrite(context.Context, int) error { return nil }
 
+func (*modelSession) ReleaseChunks() {}
+
 func (*modelSession) ConfirmChunks(context.Context) (bool, error) { return true, nil }
 
 func (s *modelSession) WriteChunk(payload []byte) (id wire.ChunkID, err error) {

@@ -45,6 +45,7 @@ func (t *Transaction) Rollback() {
 	if c := t.committer; c.transaction == t {
 		if t.stream.isEnded {
 			c.dirtyBlocks.reset()
+			c.session.ReleaseChunks()
 		}
 		c.encoder.releaseMemory()
 		c.transaction = nil

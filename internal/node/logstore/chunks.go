@@ -87,6 +87,16 @@ func (d *Database) setChunkLocked(id wire.ChunkID, chunk indexedChunk, free free
 	d.chunks[id] = chunk
 }
 
+// GetChunkLSN returns the highest LSN of a chunk, or 0.
+func (d *Database) GetChunkLSN() (lsn uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for id := range d.chunks {
+		lsn = max(lsn, id.LSN)
+	}
+	return lsn
+}
+
 // LacksChunk reports whether the database has no intact copy of a chunk.
 func (d *Database) LacksChunk(id wire.ChunkID) bool {
 	d.mutex.Lock()

@@ -32,6 +32,7 @@ func MergeStates(left, right wire.LockState) wire.LockState {
 	left.Name = cmp.Or(left.Name, right.Name)
 	left.Lock = MergeLocks(left.Lock, right.Lock)
 	left.RemainingLease, left.AbsentLSN = max(left.RemainingLease, right.RemainingLease), max(left.AbsentLSN, right.AbsentLSN)
+	left.ChunkLSN = max(left.ChunkLSN, right.ChunkLSN)
 	if left.Lock.IsReleased {
 		left.RemainingLease = 0
 	}

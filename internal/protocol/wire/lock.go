@@ -70,6 +70,8 @@ type LockState struct {
 	// AbsentLSN is that of the latest checkpoint without a database that this process of the member has stored or replayed, or 0.
 	// The database at any lower LSN has been deleted. No protocol decision depends on it.
 	AbsentLSN uint64
+	// ChunkLSN is the highest LSN of a stored chunk, or 0. Only a LockList has it.
+	ChunkLSN uint64
 }
 
 // CodeFields implements codec.Value.
@@ -87,6 +89,9 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &l.RemainingUnknownLease)
 		codec.CodeInteger(c, &l.RequiredLSN)
 		codec.CodeInteger(c, &l.AbsentLSN)
+	}
+	if c.HasVersion(version5) {
+		codec.CodeInteger(c, &l.ChunkLSN)
 	}
 }
 
