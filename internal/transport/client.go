@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -26,6 +25,8 @@ type ClientOptions struct {
 	AddressOverrides map[string]string
 	// Revocations, if set, lists the servers to refuse. The client exchanges it with the others.
 	Revocations RevocationList
+	// GetRenewalDelay, if set, returns how long a new certificate can take to reach the client after its installation.
+	GetRenewalDelay func() time.Duration
 }
 
 // Client is the Network over TCP. It opens a connection per endpoint and traffic class on first use; see getConnection.
@@ -41,6 +42,7 @@ type Client struct {
 	replyReader replyReader
 
 	expectsLockedThreads bool
+	handleRevocation     func(error)
 
 	// ctx ends when the client is closed.
 	ctx    context.Context
@@ -162,7 +164,7 @@ func (c *Client) removeConnection(connection *clientConnection) {
 }
 
 func (c *Client) establishConnection(connection *clientConnection) {
-	established, err := c.dialLink(connection.key)
+	established, err := c.dialUnrevoked(connection.key)
 	if err == nil {
 		err = c.classes[connection.key.class].attachStream(&connection.stream, established)
 	}
@@ -181,8 +183,7 @@ func (c *Client) establishConnection(connection *clientConnection) {
 	connection.closeStream(err)
 }
 
-func (c *Client) dialLink(key connectionKey) (_ link, err error) {
-	defer panics.Capture(&err)
+func (c *Client) dialLink(key connectionKey) (link, error) {
 	dialer := net.Dialer{Timeout: connectTimeout}
 	connection, err := dialer.DialContext(c.ctx, "tcp", c.getDialAddress(key.Address))
 	if err != nil {
@@ -191,11 +192,16 @@ func (c *Client) dialLink(key connectionKey) (_ link, err error) {
 	defer limitHandshake(c.ctx, connection)()
 	tlsConfig := c.tlsConfig.Clone()
 	requireServerName(tlsConfig, key.ServerName)
-	result := link{socket: &socket{Conn: connection, counters: &c.counters}}
+	certificate, err := c.loadCertificate()
+	if err != nil {
+		return link{}, err
+	}
+	tlsConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
+	result := link{socket: &socket{Conn: connection, counters: &c.counters}, ownCertificate: certificate.Leaf}
 	result.session = tls.Client(result.socket, tlsConfig)
 	if err := result.requestClass(key.class, c.options.Revocations); err != nil {
 		if errors.Is(err, errRevoked) {
-			err = errors.Join(err, c.receiveRefusal(result))
+			err = errors.Join(revokedError{certificate.Leaf}, c.receiveRefusal(result))
 		}
 		return link{}, fmt.Errorf("handshake: %w", err)
 	}

@@ -164,6 +164,9 @@ func (c *clientConnection) handleFrame(received frame) error {
 	if announcement, isAnnouncement := c.reply.Body.(*wire.Revocations); isAnnouncement {
 		return c.client.options.Revocations.Merge(announcement.Encoded)
 	}
+	if received.requestID == announcementID && c.reply.Status == wire.StatusDenied {
+		c.handleRevocationNotice()
+	}
 	return nil
 }
 

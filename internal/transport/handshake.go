@@ -29,6 +29,8 @@ type link struct {
 	session *tls.Conn
 	// certificate is the other side's.
 	certificate *x509.Certificate
+	// ownCertificate is the one that a client has presented.
+	ownCertificate *x509.Certificate
 	// version is the newest one that both sides support.
 	version wire.ProtocolVersion
 }

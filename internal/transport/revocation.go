@@ -14,7 +14,7 @@ import (
 // Both sides of a connection send their revocations when it opens, and again when they learn of
 // another. A revocation so reaches every process that is connected to the cluster, now or later.
 const (
-	// announcementID is the request ID of a server's wire.Revocations. A client's own IDs start at 1.
+	// announcementID is the request ID of a server's wire.Revocations, and of its other frames that answer no request. A client's own IDs start at 1.
 	announcementID = 0
 	// revokedClass replaces the echo of the traffic class if the client's certificate is revoked. The server's
 	// revocations follow, so that a server with a revoked key still learns whom to refuse.
@@ -74,6 +74,8 @@ func (s *Server) encodeRevocations(peer Peer, class TrafficClass) []byte {
 
 func (c *serverConnection) applyRevocations() {
 	if err := c.server.revocations.CheckCertificate(c.certificate); err != nil {
+		c.queueReply(announcementID, &wire.Reply{Status: wire.StatusDenied})
+		c.flushFrames()
 		c.closeStream(err)
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport/security"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -63,12 +62,10 @@ func TestReplacedCredentialsEndTheEarlierAccess(t *testing.T) {
 	waitForFailure(t, earlier)
 }
 
-// As in a container, the paths of the key and the certificate name other files in each process.
-func TestWorkerHasTheAccessOfItsOwnFiles(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t)
-	runClusterCommand(cluster, "add-client", "reports", "--prefix", "public/", "--read-only")
-	host, uri, pair := cluster.NewHost(), createDatabaseURI(t, cluster, "/proc/self/cwd"), readPair(t, cluster, "client")
+// startAgentWithPair returns a host whose agent has pair in its working directory.
+func startAgentWithPair(t *testing.T, cluster *harness.Cluster, pair security.KeyPair) *harness.Host {
+	t.Helper()
+	host := cluster.NewHost()
 	agent := host.NewCommand(harness.BuildPicket(t), "agent")
 	agent.Dir = t.TempDir()
 	installPair(t, pair, agent.Dir)
@@ -77,6 +74,16 @@ func TestWorkerHasTheAccessOfItsOwnFiles(t *testing.T) {
 		_, err := os.Stat(filepath.Join(host.AgentDirectory, "agent.supervised"))
 		return err == nil
 	})
+	return host
+}
+
+// As in a container, the paths of the key and the certificate name other files in each process.
+func TestWorkerHasTheAccessOfItsOwnFiles(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	runClusterCommand(cluster, "add-client", "reports", "--prefix", "public/", "--read-only")
+	uri, pair := createDatabaseURI(t, cluster, "/proc/self/cwd"), readPair(t, cluster, "client")
+	host := startAgentWithPair(t, cluster, pair)
 	startWorker := func(own security.KeyPair) *harness.Client {
 		worker := host.StartClient(harness.Extension, uri)
 		installPair(t, own, fmt.Sprintf("/proc/%d/cwd", worker.GetProcessID()))
@@ -132,22 +139,52 @@ func TestRevokedCertificateStartsNoWorkerBesideALease(t *testing.T) {
 	expectError(t, host.StartClient(harness.Extension, uri), sqlclient.CodeCantOpen, "revoked", selectItems)
 }
 
-func TestRevocationEndsTheCachedReadsOfAnOwner(t *testing.T) {
+// The lease outlasts the test.
+func TestRevocationEndsCachedReads(t *testing.T) {
 	t.Parallel()
-	cluster, directory := harness.StartCluster(t, "--lease", "60s"), t.TempDir()
+	cluster, directory := harness.StartCluster(t, "--lease", "10m"), t.TempDir()
 	runClusterCommand(cluster, "add-client", "shop")
 	host, uri := cluster.NewHost(), createDatabaseURI(t, cluster, directory)
 	installPair(t, readPair(t, cluster, "shop"), directory)
-	owners := []*harness.Client{host.StartClient(harness.Extension, uri), host.StartClient(harness.Extension, strings.Replace(uri, "orders?share=host", "other?share=process", 1))}
-	for _, owner := range owners {
-		owner.MustExecute("CREATE TABLE item(id)", selectItems)
+	privateURI := strings.Replace(uri, "orders?share=host", "other?share=process", 1)
+	clients := []*harness.Client{host.StartClient(harness.Extension, uri), host.StartClient(harness.Extension, privateURI)}
+	for _, owner := range clients {
+		owner.MustExecute("CREATE TABLE item(id)", insertItem(1), selectItems)
 	}
+	reader := host.StartClient(harness.Extension, privateURI+"&mode=ro")
+	reader.MustExecute("BEGIN", selectItems)
 	runClusterCommand(cluster, "revoke", "shop")
-	for index, owner := range owners {
-		var violation error
-		if _, err := owner.Execute(selectItems); err == nil {
-			violation = fmt.Errorf("owner %d has read after its revocation", index)
-		}
-		knownbug.ExpectFailure(t, "a revoked owner reads its cache until its lease ends", violation)
+	for _, client := range append(clients, reader) {
+		waitForFlag(t, "a refused read", func() bool {
+			_, _ = client.Execute("PRAGMA shrink_memory") // The transaction would find its pages in SQLite's own cache.
+			_, err := client.Execute(selectItems)
+			return err != nil
+		})
 	}
+	installPair(t, readPair(t, cluster, "shop"), directory)
+	_, _ = reader.Execute("ROLLBACK") // The error may have ended the transaction.
+	for _, client := range append(clients, reader) {
+		waitForFlag(t, "a read with the new key", func() bool {
+			_, err := client.Execute(selectItems)
+			return err == nil
+		})
+		client.ExpectOutput(selectItems, "1")
+	}
+}
+
+// As in a container, the agent cannot see the worker's files.
+func TestRunningWorkerPresentsItsRenewal(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	runClusterCommand(cluster, "add-client", "shop")
+	host, pair := startAgentWithPair(t, cluster, readPair(t, cluster, "shop")), readPair(t, cluster, "shop")
+	worker := host.StartClient(harness.Extension, createDatabaseURI(t, cluster, "/proc/self/cwd"))
+	directory := fmt.Sprintf("/proc/%d/cwd", worker.GetProcessID())
+	installPair(t, pair, directory)
+	worker.MustExecute("CREATE TABLE item(id)", "BEGIN", insertItem(1))
+	runClusterCommand(cluster, "renew", "shop")
+	installPair(t, readPair(t, cluster, "shop"), directory)
+	runClusterCommand(cluster, "revoke", "--keep-current", "shop")
+	worker.MustExecute("COMMIT", insertItem(2))
+	worker.ExpectOutput(selectItems, "1,2")
 }

@@ -26,6 +26,11 @@ func receiveCredentials(socket *net.UnixConn, paths config.Credentials) (credent
 	if _, err := socket.Write(request); err != nil {
 		return credentials, err
 	}
+	return readCredentials(socket, paths)
+}
+
+// readCredentials receives one packet with the worker's files. An error of the socket is a *net.OpError.
+func readCredentials(socket *net.UnixConn, paths config.Credentials) (credentials engine.WorkerCredentials, err error) {
 	files, err := receiveFiles(socket, paths.AuthorityFile, paths.CertificateFile, paths.KeyFile)
 	defer func() {
 		for _, file := range files {
@@ -46,6 +51,20 @@ func receiveCredentials(socket *net.UnixConn, paths config.Credentials) (credent
 		AuthorityPEM: contents[0], Pair: security.KeyPair{Certificate: contents[1], Key: contents[2]},
 		HasAgentFiles: isAtPath(files[1], paths.CertificateFile) && isAtPath(files[2], paths.KeyFile),
 	}, nil
+}
+
+// receiveRenewals returns when the worker has closed its socket. After an unusable packet, the worker presents its files in a new session.
+func (s *session) receiveRenewals() {
+	for {
+		credentials, err := readCredentials(s.socket, s.credentialPaths)
+		if _, isClosed := errors.AsType[*net.OpError](err); isClosed {
+			return
+		} else if err != nil {
+			s.cancel(err)
+		} else {
+			s.worker.RenewCredentials(credentials.Pair)
+		}
+	}
 }
 
 // receiveFiles expects a packet with a descriptor for each of names. The caller closes the files, also after an error.

@@ -36,6 +36,8 @@ type session struct {
 	worker    *engine.Worker
 	cache     *blockcache.Cache
 	losses    *lossFile
+	// credentialPaths names the files that the worker presents.
+	credentialPaths config.Credentials
 
 	region        sharedmemory.Region
 	memory        *engineabi.SessionMemory
@@ -65,7 +67,7 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 	if err != nil {
 		return nil, err
 	}
-	s := &session{socket: socket, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive}
+	s := &session{socket: socket, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive, credentialPaths: settings.Credentials}
 	s.channels.Store(new([]*channel))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	if s.worker, err = engine.NewWorker(s.ctx, s, settings, configPath, credentials); err != nil {
@@ -94,6 +96,7 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 	for operation := range engineabi.OperationCount {
 		s.memory.State.ErrorCodes[operation] = int32(engine.GetErrorCode(operation))
 	}
+	s.memory.State.PresentsRenewals = !credentials.HasAgentFiles
 	s.memory.State.Status.Store(s.status)
 	return s, nil
 }
@@ -133,7 +136,7 @@ func (s *session) IsEnding() bool {
 func (s *session) serveRequests() {
 	disconnected := make(chan struct{})
 	go func() {
-		_, _ = s.socket.Read(make([]byte, 1)) // A worker sends no second packet.
+		s.receiveRenewals()
 		s.cancel(nil)
 		close(disconnected)
 	}()

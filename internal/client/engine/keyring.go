@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
@@ -29,6 +30,8 @@ const (
 	// CredentialCheckInterval is that of the calls of CheckCredentials.
 	CredentialCheckInterval = time.Second
 	credentialCheckTimeout  = 5 * time.Second
+	// renewalDelay bounds the time in which a running worker notices and presents its new files.
+	renewalDelay = 5 * engineabi.HeartbeatMilliseconds * time.Millisecond
 )
 
 var errIdentityReplaced = errors.New("its certificate file now has another identity or other permissions")
@@ -37,7 +40,7 @@ var errIdentityReplaced = errors.New("its certificate file now has another ident
 type WorkerCredentials struct {
 	AuthorityPEM []byte
 	Pair         security.KeyPair
-	// HasAgentFiles means that the paths of the pair name the same files for the agent, which so sees the worker's renewals.
+	// HasAgentFiles means that the paths of the pair name the same files for the agent, which so sees the worker's renewals. Any other worker presents them.
 	HasAgentFiles bool
 }
 
@@ -89,7 +92,7 @@ func getIdentity(certificate *tls.Certificate, authorities *x509.CertPool) strin
 // createKeyring returns a keyring without a manager.
 func createKeyring(settings config.Client, authorityPEM []byte, certificate *tls.Certificate) (*keyring, error) {
 	k := &keyring{authorities: x509.NewCertPool(), settings: settings, newest: certificate, holders: map[*keyHolder]bool{}, checks: map[string]*certificateCheck{}}
-	k.settings.Supplied = &config.SuppliedCredentials{AuthorityPEM: authorityPEM, GetCertificate: k.loadNewest}
+	k.settings.Supplied = &config.SuppliedCredentials{AuthorityPEM: authorityPEM, GetCertificate: k.loadNewest, GetRenewalDelay: k.getRenewalDelay}
 	k.authorities.AppendCertsFromPEM(authorityPEM) // createManager reports a file without a certificate.
 	// The lines between the blocks are revocations.
 	for block, rest := pem.Decode(authorityPEM); block != nil; block, rest = pem.Decode(rest) {
@@ -166,24 +169,47 @@ func (k *keyring) loadNewest() *tls.Certificate {
 	return k.newest
 }
 
-// reloadLocked ignores invalid files, as they are when a renewal has replaced only one of them.
+// getRenewalDelay returns 0 if loadNewest reads the files of all workers.
+func (k *keyring) getRenewalDelay() time.Duration {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for h := range k.holders {
+		if !h.hasAgentFiles {
+			return renewalDelay
+		}
+	}
+	return 0
+}
+
 func (h *keyHolder) reloadLocked() {
 	pair, err := security.ReadKeyPair(h.paths.CertificateFile, h.paths.KeyFile)
-	if err != nil || bytes.Equal(pair.Certificate, h.loadedPEM) {
-		return
+	if err == nil && !bytes.Equal(pair.Certificate, h.loadedPEM) && h.offerPairLocked(pair, h.hasAgentFiles) {
+		h.loadedPEM = pair.Certificate
 	}
+}
+
+// RenewCredentials takes the pair that a running worker has presented after a change of its files.
+func (h *keyHolder) RenewCredentials(pair security.KeyPair) {
+	h.keyring.mutex.Lock()
+	defer h.keyring.mutex.Unlock()
+	h.offerPairLocked(pair, true)
+}
+
+// offerPairLocked ignores an invalid pair, as when a renewal has replaced only one of the files.
+func (h *keyHolder) offerPairLocked(pair security.KeyPair, isWorkersPair bool) (isValid bool) {
 	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
 	if err != nil {
-		return
+		return false
 	}
 	k := h.keyring
 	hasSameIdentity := getIdentity(&certificate, k.authorities) == k.id.identity
-	if h.loadedPEM = pair.Certificate; hasSameIdentity {
+	if hasSameIdentity {
 		k.offerCertificateLocked(&certificate)
 	}
-	if h.hasAgentFiles {
+	if isWorkersPair {
 		h.certificate, h.isReplaced = &certificate, !hasSameIdentity
 	}
+	return true
 }
 
 // CheckCredentials returns an error once the worker must present its credentials again, in a new session. It can wait for the servers.
@@ -192,7 +218,7 @@ func (h *keyHolder) CheckCredentials() error {
 	k.mutex.Lock()
 	h.reloadLocked()
 	certificate, isReplaced := h.certificate, h.isReplaced
-	isManagers := h.hasAgentFiles && certificate.Leaf.Equal(k.newest.Leaf) // The servers then refuse the manager itself, until the files are renewed.
+	isManagers := certificate.Leaf.Equal(k.newest.Leaf) // The servers then refuse the manager itself, until the files are renewed.
 	k.mutex.Unlock()
 	if isReplaced {
 		return errIdentityReplaced

@@ -58,6 +58,8 @@ type SessionState struct {
 	WorkerHeartbeatCount, AgentHeartbeatCount atomic.Uint32
 	// NewestRequest is 0, or the number of the last submitted request: 1 plus its index among those of all channels.
 	NewestRequest atomic.Uint32
+	// PresentsRenewals asks the worker to repeat its packet with the credentials whenever those files change.
+	PresentsRenewals bool
 }
 
 // The indexes of Channel.Requests. OpReportScan and OpWaitForLock have their own, because they overlap other calls.

@@ -47,6 +47,16 @@ func (m *Manager) CloseLeases() {
 	}
 }
 
+// EndTerms makes each lease invalid until its next renewal.
+func (m *Manager) EndTerms() {
+	now := Term{sendTime: m.client.Clock()}
+	for _, l := range m.listLeases() {
+		if l.hasValidTerm() {
+			l.updateState(func(s *state) { s.suspendTerm(now) })
+		}
+	}
+}
+
 func (m *Manager) listLeases() []*Lease {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

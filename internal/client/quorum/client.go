@@ -56,6 +56,7 @@ type Client struct {
 	streams      *logwriter.Streams
 	logLoader    *logreader.Loader
 	tracker      *activity.Tracker
+	access       accessPeriod
 	closeNetwork func()
 	// isReadOnly is that of the certificate. It only spares Open the wait for a lease that the nodes would refuse.
 	isReadOnly bool
@@ -132,6 +133,7 @@ func ConnectForCallers(configuration *config.Client, configPath string, logger *
 		}
 	}
 	client := NewClient(options)
+	network.HandleRevocation(client.handleRevocation)
 	client.closeNetwork, client.isReadOnly = network.Close, peer.IsReadOnly
 	return client, nil
 }

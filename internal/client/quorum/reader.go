@@ -22,6 +22,7 @@ import (
 type Reader struct {
 	readDeadline observable.Integer[int64]
 	pinnedLog
+	access readAccess
 	// lossBase is the map with which discardLostLog compares, or nil.
 	lossBase *placement.Map
 	// tracker has the history in which the latest BeginRead has succeeded.
@@ -36,6 +37,7 @@ func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 		return nil, err
 	}
 	r := &Reader{pinnedLog: pinnedLog{client: c.cluster, name: name, lease: c.leases.NewLease(name, false), loader: c.logLoader}}
+	r.access.period = &c.access
 	if mayBeDiscarded {
 		// Only a minority may have the deletion.
 		if _, err := r.BeginRead(ctx); err != nil {
@@ -63,6 +65,7 @@ func (r *Reader) GetReadDeadline() *observable.Integer[int64] { return &r.readDe
 
 // BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
 func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
+	access := r.access.period.getContext()
 	start := readStart{Reader: r, known: r.getLog(), progress: r.loader.NewProgress(r.name)}
 	err := r.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		start.discardLostLog(view)
@@ -83,12 +86,14 @@ func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 		return nil, fmt.Errorf("find the last commit of %q: %w", r.name, err)
 	}
 	r.readDeadline.Store(math.MaxInt64)
+	r.access.startWatching(access, func() { r.readDeadline.Store(0) })
 	return new(r.getLog()), nil
 }
 
 // EndRead lets the pins end, unless another BeginRead follows soon.
 func (r *Reader) EndRead() {
 	r.readDeadline.Store(0)
+	r.access.endWatching()
 	r.endUse()
 }
 

@@ -30,12 +30,15 @@ typedef struct picket_session {
     int user_count;       // The used channels, and the waits for locks.
     int channel_count;    // Those that have ever been used.
     bool is_connected, has_thread;
+    char credential_paths[TEXT_CAPACITY]; // Three, each with a final NUL.
+    uint64_t credential_version;          // Of the files that the agent has received last.
     picket_channel channels[MAX_CHANNEL_COUNT];
 } picket_session;
 
 // agent_start.c
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count);
 bool picket_connect_agent(picket_session *session, int64_t deadline, char *error);
+void picket_present_renewal(picket_session *session);
 
 // agent_session.c
 picket_channel *picket_open_channel(const char *config_path, char *error);

@@ -123,6 +123,7 @@ static void *send_heartbeats(void *argument) {
         } else if ((silent_milliseconds += HEARTBEAT_MILLISECONDS) > AGENT_TIMEOUT_SECONDS * 1000) {
             STORE(state->status, SESSION_CLOSED);
         }
+        picket_present_renewal(session);
         bool is_closed = picket_poll_closure(session, HEARTBEAT_MILLISECONDS);
         pthread_mutex_lock(&mutex);
         if (is_closed) {

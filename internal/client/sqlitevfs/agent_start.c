@@ -137,11 +137,9 @@ static attempt_result map_session(picket_session *session, const int *descriptor
                : FAIL("map the agent's cache: %m");
 }
 
-// Sends message, and receives the answer into error. Returns its size, 0 if the agent has closed
-// the socket, or -1. No signal extends the wait beyond deadline.
-static int exchange_packets(int socket, const struct msghdr *message, int64_t deadline,
-                            int *descriptors, char *error) {
-    int size = sendmsg(socket, message, MSG_NOSIGNAL);
+// Receives into error the answer to a packet whose sendmsg has returned size. Returns the answer's
+// size, 0 if the agent has closed the socket, or -1. No signal extends the wait beyond deadline.
+static int receive_answer(int socket, int size, int64_t deadline, int *descriptors, char *error) {
     for (bool is_waiting = size > 0; is_waiting;) {
         int64_t remaining_milliseconds = (deadline - picket_read_boot_time()) / 1000000;
         poll(&(struct pollfd){socket, .events = POLLIN}, 1, MAX(remaining_milliseconds, 0));
@@ -154,9 +152,25 @@ static int exchange_packets(int socket, const struct msghdr *message, int64_t de
     return size < 0 && (errno == ECONNRESET || errno == EPIPE) ? 0 : size;
 }
 
-// Proves that this process can read its key. error has the agent's list of paths, and the result is
-// that of exchange_packets. A file that cannot be opened counts as an error text of the agent.
-static int present_credentials(int socket, int64_t deadline, int *descriptors, char *error) {
+// Returns a value that changes when one of the files at the session's credential_paths does.
+static uint64_t compute_credential_version(const picket_session *session) {
+    uint64_t version = 0;
+    const char *path = session->credential_paths;
+    for (int index = 0; index < CREDENTIAL_COUNT; index++, path += strlen(path) + 1) {
+        struct stat file = {0};
+        stat(path, &file);
+        uint64_t fields[] = {file.st_dev, file.st_ino, file.st_size, file.st_ctim.tv_sec,
+                             file.st_ctim.tv_nsec};
+        for (size_t field = 0; field < sizeof fields / sizeof *fields; field++) {
+            version = version * 1000000007 + fields[field];
+        }
+    }
+    return version;
+}
+
+// Proves that this process can read its key. Returns the result of sendmsg, or -1 and the path of a
+// file that cannot be opened.
+static int send_credentials(picket_session *session, const char **failed_path) {
     _Alignas(struct cmsghdr) char control[CMSG_SPACE(CREDENTIAL_COUNT * sizeof(int))] = {0};
     struct msghdr message = {.msg_iov = &(struct iovec){"", 1},
                              .msg_iovlen = 1,
@@ -166,24 +180,47 @@ static int present_credentials(int socket, int64_t deadline, int *descriptors, c
     *header = (struct cmsghdr){.cmsg_len = CMSG_LEN(CREDENTIAL_COUNT * sizeof(int)),
                                .cmsg_level = SOL_SOCKET,
                                .cmsg_type = SCM_RIGHTS};
-    int *files = (int *)CMSG_DATA(header), count = 0, size = 1;
-    char *path = error + 1;
+    uint64_t version = compute_credential_version(session);
+    int *files = (int *)CMSG_DATA(header), count = 0, size = -1;
+    const char *path = session->credential_paths;
     for (; count < CREDENTIAL_COUNT; count++, path += strlen(path) + 1) {
         if ((files[count] = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) {
+            *failed_path = path;
             break;
         }
     }
-    if (count == CREDENTIAL_COUNT) {
-        size = exchange_packets(socket, &message, deadline, descriptors, error);
-    } else {
-        char failed_path[512];
-        snprintf(failed_path, sizeof failed_path, "%.511s", path);
-        (void)FAIL("load the credentials: open %s: %m", failed_path);
+    if (count == CREDENTIAL_COUNT &&
+        (size = sendmsg(session->socket, &message, MSG_NOSIGNAL)) > 0) {
+        session->credential_version = version;
     }
+    int code = errno;
     while (count > 0) {
         close(files[--count]);
     }
+    errno = code;
     return size;
+}
+
+// Only the heartbeat thread calls it, so the next heartbeat repeats a failure.
+void picket_present_renewal(picket_session *session) {
+    if (session->memory->state.presents_renewals &&
+        compute_credential_version(session) != session->credential_version) {
+        send_credentials(session, &(const char *){NULL});
+    }
+}
+
+// error has the agent's list of paths, and the result is that of receive_answer. A file that cannot
+// be opened counts as an error text of the agent.
+static int present_credentials(picket_session *session, int64_t deadline, int *descriptors,
+                               char *error) {
+    memcpy(session->credential_paths, error + 1, TEXT_CAPACITY - 1);
+    const char *failed_path = NULL;
+    int size = send_credentials(session, &failed_path);
+    if (failed_path != NULL) {
+        (void)FAIL("load the credentials: open %.511s: %m", failed_path);
+        return 1;
+    }
+    return receive_answer(session->socket, size, deadline, descriptors, error);
 }
 
 static attempt_result request_session(picket_session *session, const struct sockaddr_un *address,
@@ -210,11 +247,12 @@ static attempt_result request_session(picket_session *session, const struct sock
     struct iovec parts[] = {{&request, sizeof request},
                             {(char *)session->config_path, strlen(session->config_path)}};
     int descriptors[SESSION_DESCRIPTOR_COUNT] = {-1};
-    int size = exchange_packets(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2},
-                                deadline, descriptors, error);
+    int size =
+        sendmsg(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
+    size = receive_answer(descriptor, size, deadline, descriptors, error);
     int64_t send_time = picket_read_boot_time();
     if (size > 0 && error[0] == '\0') {
-        size = present_credentials(descriptor, deadline, descriptors, error);
+        size = present_credentials(session, deadline, descriptors, error);
     }
     if (size <= 0) {
         return size == 0 ? AGENT_ABSENT

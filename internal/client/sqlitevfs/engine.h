@@ -121,7 +121,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 1261768103,
+    AGENT_VERSION = 2952712,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -295,8 +295,9 @@ typedef struct {
     uint32_t worker_heartbeat_count;
     uint32_t agent_heartbeat_count;
     uint32_t newest_request;
+    bool presents_renewals;
 } picket_session_state;
-_Static_assert(sizeof(picket_session_state) == 208, "expected the size in Go");
+_Static_assert(sizeof(picket_session_state) == 212, "expected the size in Go");
 
 typedef struct {
     picket_message message;
@@ -322,6 +323,6 @@ typedef struct {
     picket_session_state state;
     picket_channel_memory channels[8192];
 } picket_session_memory;
-_Static_assert(sizeof(picket_session_memory) == 2737635536, "expected the size in Go");
+_Static_assert(sizeof(picket_session_memory) == 2737635544, "expected the size in Go");
 
 #endif

@@ -25,8 +25,8 @@ type readerSession struct {
 	writeSession
 }
 
-// CheckLease returns nil: a read transaction keeps its version whoever owns the database.
-func (readerSession) CheckLease() error { return nil }
+// CheckLease needs no lease: a read transaction keeps its version whoever owns the database.
+func (s readerSession) CheckLease() error { return s.CheckAccess() }
 
 // OpenReader opens the database called name for reading, without its lease. The volume is empty until BeginRead, and has no transactions.
 func (m *Manager) OpenReader(ctx context.Context, name string) (*Volume, error) {

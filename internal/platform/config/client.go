@@ -94,7 +94,11 @@ func (c *Client) NewNetwork() (*transport.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewClient(tlsConfig, transport.ClientOptions{AddressOverrides: c.AddressOverrides, Revocations: revocations}), nil
+	options := transport.ClientOptions{AddressOverrides: c.AddressOverrides, Revocations: revocations}
+	if c.Supplied != nil {
+		options.GetRenewalDelay = c.Supplied.GetRenewalDelay
+	}
+	return transport.NewClient(tlsConfig, options), nil
 }
 
 // ListNodeEndpoints returns the endpoints of Nodes.

@@ -31,6 +31,8 @@ type SuppliedCredentials struct {
 	AuthorityPEM []byte
 	// GetCertificate is called for each handshake. Its result has a Leaf.
 	GetCertificate func() *tls.Certificate
+	// GetRenewalDelay is that of transport.ClientOptions.
+	GetRenewalDelay func() time.Duration
 }
 
 func (c Credentials) readAuthority() ([]byte, error) {
