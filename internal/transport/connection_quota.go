@@ -29,6 +29,7 @@ func (s *Server) acquireConnection(peer Peer) (release func(), err error) {
 	}
 	identity := peer.GetURI().String()
 	if count, isAcquired := s.clientConnections.TryAcquire(identity, 1); !isAcquired {
+		s.probeLimiter.Do(func() { s.startTask(s.closeDeadConnections) })
 		return nil, fmt.Errorf("%s has %d connections: %w", identity, count, errTooManyConnections)
 	}
 	return sync.OnceFunc(func() { s.clientConnections.Release(identity, 1) }), nil

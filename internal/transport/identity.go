@@ -46,6 +46,7 @@ func (p *Peer) RestrictMapUpdate(reply *wire.MapUpdate) *wire.MapUpdate {
 	}
 	restricted := &wire.MapUpdate{Update: reply.Update}
 	restricted.Update.Limits = reply.Update.Limits.SelectRows(p.CanAccessSome)
+	restricted.Update.Limits.NamePrefix = p.NamePrefix
 	return restricted
 }
 

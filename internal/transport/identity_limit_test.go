@@ -12,19 +12,40 @@ import (
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-// The limit applies to the whole process, so this test is not parallel.
+// The limit applies to the whole process, so the caller is not parallel.
+func (f fixture) startServerWithLimit(descriptorLimit uint64) transport.Endpoint {
+	var original unix.Rlimit
+	require.NoError(f, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
+	require.NoError(f, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: original.Max}))
+	server := transport.NewServer(f.createTLS(nodePeer), echoHandler, nil)
+	require.NoError(f, unix.Setrlimit(unix.RLIMIT_NOFILE, &original))
+	f.Cleanup(server.Close)
+	listener, endpoint := f.openListener()
+	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
+	return endpoint
+}
+
+func TestConnectionsOfDeadHostGiveWayToSuccessors(t *testing.T) {
+	const descriptorLimit = 20
+	f := newFixture(t)
+	endpoint := f.startServerWithLimit(descriptorLimit)
+	idle := f.dialRawPeer(endpoint)
+	for range descriptorLimit*2/5 - 1 {
+		f.dialRawPeer(endpoint).dropAllPackets()
+	}
+	successor := f.createClient()
+	require.ErrorContains(t, f.callServer(successor, endpoint), "too many connections")
+	waitUntil(t, "the successor is admitted", func() bool { return f.callServer(successor, endpoint) == nil })
+	idle.sendRequest(1, createChunk(1, 0))
+	for requestID := uint64(0); requestID != 1; {
+		requestID, _ = idle.receiveFrame()
+	}
+}
+
 func TestConnectionsOfOneIdentityLeaveDescriptors(t *testing.T) {
 	const descriptorLimit = 80
 	f := newFixture(t)
-	var original unix.Rlimit
-	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &original))
-	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: original.Max}))
-	server := transport.NewServer(f.createTLS(nodePeer), echoHandler, nil)
-	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &original))
-	defer server.Close()
-	listener, endpoint := f.openListener()
-	go func() { _ = server.Serve(listener) }() // It returns when the server is closed.
-
+	endpoint := f.startServerWithLimit(descriptorLimit)
 	tlsConfig := f.createTLS(clientPeer)
 	var clients []*transport.Client
 	for range descriptorLimit * 2 / 5 {

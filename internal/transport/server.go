@@ -36,6 +36,8 @@ type Server struct {
 	frameBudget *frameBudget
 	// clientConnections counts the connections of RoleClient by identity.
 	clientConnections *quota.Pool[string]
+	// probeLimiter spaces the calls of closeDeadConnections.
+	probeLimiter rate.Sometimes
 
 	counters                                          trafficCounters
 	acceptedCount, rejectedCount, invalidRequestCount atomic.Uint64
@@ -60,6 +62,7 @@ func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Ser
 		frameBudget: newFrameBudget(),
 
 		clientConnections: quota.NewPool[string](getClientConnectionLimit()),
+		probeLimiter:      rate.Sometimes{Interval: acknowledgementTimeout},
 	}
 	s.tlsConfig.GetConfigForClient = s.recordClientHello
 	s.ctx, s.cancel = context.WithCancel(context.Background())

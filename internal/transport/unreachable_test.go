@@ -47,16 +47,21 @@ func TestUnreachableServerFailsCallsBeforeTheirTimeout(t *testing.T) {
 	server.sendSuccess(requestID)
 	require.NoError(t, receiveValue(t, result))
 
-	connection, err := server.socket.SyscallConn()
-	require.NoError(t, err)
-	require.NoError(t, connection.Control(func(descriptor uintptr) {
-		dropAllPackets := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAllPackets))
-	}))
-	err = f.callServer(client, endpoint)
+	server.dropAllPackets()
+	err := f.callServer(client, endpoint)
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 	require.ErrorContains(t, err, "acknowledged no packet")
 
 	f.serveListener(listener, f.createTLS(nodePeer), echoHandler)
 	require.NoError(t, f.callServer(client, endpoint))
+}
+
+// dropAllPackets makes the peer look like a host that has lost its power.
+func (p *rawPeer) dropAllPackets() {
+	connection, err := p.socket.SyscallConn()
+	require.NoError(p, err)
+	require.NoError(p, connection.Control(func(descriptor uintptr) {
+		dropAllPackets := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		require.NoError(p, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAllPackets))
+	}))
 }

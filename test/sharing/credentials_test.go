@@ -1,6 +1,7 @@
 package sharing_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport/security"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -187,4 +189,27 @@ func TestRunningWorkerPresentsItsRenewal(t *testing.T) {
 	runClusterCommand(cluster, "revoke", "--keep-current", "shop")
 	worker.MustExecute("COMMIT", insertItem(2))
 	worker.ExpectOutput(selectItems, "1,2")
+}
+
+func TestWiderCertificateLearnsTheWriteRatesOfAddedNames(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t), t.TempDir()
+	runClusterCommand(cluster, "add-client", "shop", "--prefix", "shop/")
+	cluster.MustRunPicket("limit", "set", "orders", "--max-write-rate", "1KiB")
+	settings := cluster.LoadClientConfig()
+	settings.CertificateFile, settings.KeyFile = filepath.Join(directory, "own.crt"), filepath.Join(directory, "own.key")
+	installPair(t, readPair(t, cluster, "shop"), directory)
+	client, err := quorum.Connect(settings, nil)
+	require.NoError(t, err)
+	defer client.Close()
+	clusterMap, err := client.FetchMap(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, clusterMap.Limits.Rows)
+
+	installPair(t, readPair(t, cluster, "client"), directory)
+	runClusterCommand(cluster, "revoke", "shop") // That closes the connections with the narrow certificate.
+	session, _, err := client.Open(t.Context(), "orders", quorum.OpenOptions{Creates: true})
+	require.NoError(t, err)
+	session.CancelDelayedWrites()
+	waitForFlag(t, "a write that would wait for its rate", func() bool { return errors.Is(session.DelayWrite(t.Context(), 1), quorum.ErrFailed) })
 }

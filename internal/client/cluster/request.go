@@ -77,10 +77,15 @@ func (c *Client) SendToNodes(view *View, nodes []placement.NodeID, request wire.
 // PingNodes asks each of nodes for the changes of its map. A node of another history counts as failed, whatever its map version.
 // The transport leaves that check of a map update to its caller.
 func (c *Client) PingNodes(view *View, nodes []placement.NodeID) *fanout.Collector {
+	return c.requestMaps(view, nodes, view.Version)
+}
+
+// requestMaps is PingNodes for the changes after the map version since.
+func (c *Client) requestMaps(view *View, nodes []placement.NodeID, since uint64) *fanout.Collector {
 	collector := fanout.NewCollector(len(nodes))
 	for _, node := range nodes {
 		completion := collector.AddRequest(node)
-		c.SendRequest(view, node, transport.ClassControl, &wire.GetMap{Since: view.Version}, transport.CompletionFunc(func(reply *wire.Reply, err error) {
+		c.SendRequest(view, node, transport.ClassControl, &wire.GetMap{Since: since}, transport.CompletionFunc(func(reply *wire.Reply, err error) {
 			if err == nil {
 				if err := c.handleMapReply(view.getMapSource(node), reply); errors.Is(err, placement.ErrHistoryConflict) {
 					completion.Complete(nil, err)

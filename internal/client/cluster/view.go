@@ -84,8 +84,9 @@ func (c *Client) installMap(reply *wire.Reply) error {
 	if clusterMap == nil {
 		return fmt.Errorf("%w: version 0", placement.ErrInvalidUpdate)
 	}
+	clusterMap, hasOtherLimits := adoptSelectedLimits(clusterMap, body.Update.Limits)
 	if previous.Map != nil {
-		if err := previous.Tracker.AdoptHistory(&clusterMap.History); err != nil || clusterMap.Version == previous.Version {
+		if err := previous.Tracker.AdoptHistory(&clusterMap.History); err != nil || clusterMap.Version == previous.Version && !hasOtherLimits {
 			return err
 		}
 	}

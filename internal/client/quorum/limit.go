@@ -84,7 +84,7 @@ func (l *writeLimiter) takeTokens(ctx context.Context, maxWriteRate, size int) e
 // the lease and reads the limit again. The caller must hold nothing that other databases wait for.
 func (s *Session) DelayWrite(ctx context.Context, size int) (err error) {
 	for size > 0 && err == nil {
-		maxWriteRate := int(min(s.lease.Client.GetView().Limits.FindLimit(s.lease.Name).MaxWriteRate, math.MaxInt))
+		maxWriteRate := int(min(s.lease.Client.FindLimit(ctx, s.lease.Name).MaxWriteRate, math.MaxInt))
 		if maxWriteRate == 0 || s.writeLimiter.waiverCount.Load() > 0 {
 			break
 		}

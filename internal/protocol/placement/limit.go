@@ -39,6 +39,8 @@ type LimitTable struct {
 	Version uint64
 	// Rows is in ascending order of Prefix.
 	Rows []Limit
+	// NamePrefix, unless it is empty, is that of the certificate for which a server has selected Rows.
+	NamePrefix string
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -46,6 +48,9 @@ func (t *LimitTable) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		codec.CodeInteger(c, &t.Version)
 		codec.CodeValues(c, &t.Rows)
+		if c.IsDecoding() || t.NamePrefix != "" {
+			codec.CodeString(c, &t.NamePrefix)
+		}
 	})
 }
 
