@@ -16,3 +16,5 @@ A reopen at the exclusive lock was rejected for the fourth: SQLite takes that lo
 
 A transaction that waits for a connection in another thread still fails after the drain's 5 s, and a goroutine can change its thread. Letting all threads stay would keep a busy worker from ever draining. `TestDrainLetsATransactionWaitForAnotherThread` is the expected failure.
 An open that fails in an outage after its barrier can still end the lineage.
+
+The cost is that the agent finishes an open whose worker has died, and that a connection can wait for a draining agent's lease where it failed at once. The speed was not measured.

@@ -6,3 +6,5 @@ The nodes checked only the intent of a bulk load, which precedes the upload. The
 That also covers clones and `backup restore`, and clients of earlier releases. The refused load keeps its space until the next checkpoint, as any other failed one.
 
 The test is `TestRegressionLimitDuringBulkLoadRefusesCommit` in the simulation.
+
+The fix costs no request. An import that a new limit refuses fails only after its whole upload.

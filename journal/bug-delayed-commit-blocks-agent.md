@@ -11,3 +11,5 @@ A new session no longer waits at all, because [each open and transaction waits f
 A group has other workers' commits too, so it cannot be canceled. The first version let it wait, and a tester found that all reads then waited with it. It now skips the wait, so each ended session can exceed the rate by the pending 2 MiB.
 
 `TestEndOfASessionCancelsACommitThatWaitsForItsWriteRate` and `TestKilledWorkersGroupSkipsTheWriteRate` show it.
+
+The cost is that a drain of the agent fails a commit that still waits for its rate after 5 s, with nothing stored. The speed was not measured.

@@ -8,3 +8,5 @@ The volume is unchanged until the record is sent. So the commit now decides agai
 Returning `SQLITE_BUSY` instead was rejected, because an open beside any short commit would then fail without a `busy_timeout`.
 
 A new connection can still wait for one record's quorum. `TestNewReaderKeepsItsSnapshotBesideTheUploadOfASoleWriter` shows it.
+
+The cost is that such a commit saves the old versions of its pages for the new reader. The speed was not measured.

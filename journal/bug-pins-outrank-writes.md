@@ -6,7 +6,7 @@
 
 **Fix.** Before a chunk is written, and before a shard checks for space, `ReclaimPinnedSpace` ends the oldest pins of the largest shards and punches their pages out at once. It ends none if the whole file is too small to restore the reserve, since the write would fail anyway.
 
-**Cost.** Such a reader loses its transaction. A file system without holes returns the space only when the last saved block is released.
+**Cost.** Such a reader loses its transaction, although a state should last as long as that. A full disk cannot both keep it and take the write, and the other choice lets a read-only certificate stop every writer. `TestKnownBugFullDiskEndsPin` shows it. A file system without holes returns the space only when the last saved block is released.
 
 **Tests.** `TestPinsEndBeforeWriteIsRefusedForSpace`.
 

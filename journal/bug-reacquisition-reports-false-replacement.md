@@ -8,3 +8,5 @@ It now compares a hash of the rows of `sqlite_schema`, and of the node sizes of 
 So the options no longer help to detect a replacement with the same schema and cookie, which can be missed anyway. Readers keep the stricter hash, since a difference only makes them load the schema again.
 
 `TestReacquisitionAfterAMoveOfSchemaPages` shows it.
+
+The cost is that a replacement which differs only in its FTS5 options is no longer detected. The speed was not measured.

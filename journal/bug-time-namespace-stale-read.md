@@ -8,3 +8,5 @@ The worker now reads its clock before its last packet of the handshake, and the 
 So a worker's lease is shorter by the time of that packet. A read after that goes to the agent, which has the exact deadline.
 
 `TestLeaseEndsForAWorkerWithAnotherBootTime` shows it with an agent whose clock is an hour ahead.
+
+The cost is one addition in each check of the lease, and a call to the agent for reads in that last part of it. Neither was measured.

@@ -7,3 +7,5 @@ A commit sends its chunks again if a holder has stopped, up to five times. Each 
 Only the first pass now waits. The further copies that a stopped holder causes are outside the rate, as the copies of repair are.
 
 The test is `TestRegressionWriteRateFailsNoCommitInRollingRestart` in the simulation.
+
+The cost is that a commit can exceed its rate by the chunks that it sends again, in up to four further passes.
