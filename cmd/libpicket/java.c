@@ -9,6 +9,7 @@
 #include "connector.h"
 #include "failure.h"
 #include "host.h"
+#include "revoked_write.h"
 #include "statement_kind.h"
 
 // A JavaVM and a JNIEnv each point to a table of functions, whose indexes JNI specifies.
@@ -197,31 +198,63 @@ static bool is_manual_commit(jni_interface environment, void *config, void *fram
 
 bool picket_has_java_transaction(void) { return visit_connection_config(is_manual_commit); }
 
+static bool is_method(jni_interface environment, void *frame, const char *name) {
+    void *expected_name = CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, name);
+    return call_predicate(environment,
+                          call_getter(environment, frame, "getMethodName", "()Ljava/lang/String;"),
+                          "equals", "(Ljava/lang/Object;)Z", expected_name);
+}
+
+// setAutoCommit records the new mode before its BEGIN or COMMIT, and keeps it if that fails. Its
+// caller, such as a pool, assumes the old mode, and a second call would run no statement.
 static bool undo_mode_change(jni_interface environment, void *config, void *frame) {
     static const char name[] = "setAutoCommit";
-    void *expected_name = CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, name);
     void *method = find_method(environment, config, name, "(Z)V");
-    bool is_mode_change =
-        method != NULL &&
-        call_predicate(environment,
-                       call_getter(environment, frame, "getMethodName", "()Ljava/lang/String;"),
-                       "equals", "(Ljava/lang/Object;)Z", expected_name);
+    bool is_mode_change = method != NULL && is_method(environment, frame, name);
     if (is_mode_change) {
+        bool previous_mode = is_manual_commit(environment, config, frame);
         CALL_JNI(void, CALL_VOID_METHOD_INDEX, void *, void *, ...)
-        (environment, config, method, true);
+        (environment, config, method, previous_mode);
     }
     return is_mode_change;
 }
 
-// sqlite-jdbc leaves autocommit mode even if the BEGIN of setAutoCommit(false) fails. Its caller,
-// such as a pool, assumes the old mode, and a second call would begin no transaction.
+// In autocommit mode, sqlite-jdbc follows each finished statement with a BEGIN and a COMMIT.
+static bool is_ensuring_autocommit(jni_interface environment, void *config, void *frame) {
+    void *frames = get_frames(environment);
+    for (int depth = 0; depth < get_length(environment, frames); depth++) {
+        frame = get_element(environment, frames, depth);
+        if (depth == MAX_FRAME_COUNT || !is_connector_frame(environment, frame)) {
+            break;
+        } else if (is_method(environment, frame, "ensureAutoCommit")) {
+            return true;
+        }
+    }
+    return false;
+}
+
+static void throw_dropped_commit(void) {
+    jni_interface environment = get_environment();
+    void *class = environment != NULL ? find_class(environment, "java/sql/SQLException") : NULL;
+    if (class != NULL) { // Otherwise another exception is pending.
+        CALL_JNI(int, THROW_NEW_INDEX, void *, const char *)
+        (environment, class, DROPPED_COMMIT_MESSAGE);
+    }
+}
+
+// After a BEGIN or COMMIT of its own has failed, sqlite-jdbc must have the mode that SQLite has.
 static int handle_statement_end(unsigned event, void *connection, void *statement, void *duration) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    if (sqlite.get_autocommit(connection) &&
-        picket_classify_statement(sqlite.sql(statement)) == STATEMENT_BEGIN &&
-        picket_has_database(connection, slots)) {
-        (void)visit_connection_config(undo_mode_change);
+    picket_statement_kind failed_kind =
+        sqlite.get_autocommit(connection) ? STATEMENT_BEGIN : STATEMENT_COMMIT;
+    if (picket_take_revoked_write(statement)) {
+        throw_dropped_commit();
+    } else if (picket_classify_statement(sqlite.sql(statement)) == failed_kind &&
+               picket_has_database(connection, slots) &&
+               !visit_connection_config(undo_mode_change) && failed_kind == STATEMENT_COMMIT &&
+               visit_connection_config(is_ensuring_autocommit)) {
+        picket_revoke_pending_writes(connection, slots); // One of them has prevented the COMMIT.
     }
     return 0;
 }
@@ -229,12 +262,8 @@ static int handle_statement_end(unsigned event, void *connection, void *statemen
 static void handle_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
     picket_record_rollback(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, connection);
-    jni_interface environment =
-        picket_is_dropped_commit(connection, slots) ? get_environment() : NULL;
-    void *class = environment != NULL ? find_class(environment, "java/sql/SQLException") : NULL;
-    if (class != NULL) { // Otherwise another exception is pending.
-        CALL_JNI(int, THROW_NEW_INDEX, void *, const char *)
-        (environment, class, DROPPED_COMMIT_MESSAGE);
+    if (picket_is_dropped_commit(connection, slots)) {
+        throw_dropped_commit();
     }
 }
 

@@ -27,6 +27,34 @@ func requireInstalledPath(t *testing.T, path string) string {
 	return path
 }
 
+func buildJavaCommand(t *testing.T, arguments ...string) []string {
+	t.Helper()
+	var jarPaths []string
+	for _, name := range []string{"HikariCP", "slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
+		jarPaths = append(jarPaths, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
+	}
+	return append([]string{
+		harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-Xbatch", "-XX:TieredStopAtLevel=1",
+		"-cp", strings.Join(jarPaths, ":"), getSourcePath("test/sqlite/testdata/Outages.java"),
+	}, arguments...)
+}
+
+func TestKnownBugJavaPoolKeepsTransactionOfFailedBatch(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	creator := openConnection(t, cluster, "orders")
+	creator.executeStatements(createItems)
+	creator.close()
+	command := buildJavaCommand(t, harness.BuildExtension(t), "file:orders?vfs=picket", "batch")
+	rowCount := harness.MustRunCommand(t, cluster.NewCommand(command[0], command[1:]...))
+	require.Contains(t, []string{"0", "1"}, rowCount)
+	var violation error
+	if rowCount == "0" {
+		violation = errors.New("the write has returned without a commit")
+	}
+	knownbug.ExpectFailure(t, "a pool's next borrower writes in the transaction of a failed batch", violation)
+}
+
 // Each program opens its database as the manual shows, and checks the errors of its calls.
 // It commits three rows with the value "stored", and no other.
 func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
@@ -36,16 +64,7 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 	getScriptPath := func(name string) string { return getSourcePath("test/sqlite/testdata/" + name) }
 	type commandBuilder func(t *testing.T, uri string) []string
 	commands := map[string]commandBuilder{
-		"Java": func(t *testing.T, uri string) []string {
-			var jarPaths []string
-			for _, name := range []string{"HikariCP", "slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
-				jarPaths = append(jarPaths, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
-			}
-			return []string{
-				harness.RequireTool(t, "java"), "-XX:-UsePerfData", "-Xbatch", "-XX:TieredStopAtLevel=1",
-				"-cp", strings.Join(jarPaths, ":"), getScriptPath("Outages.java"), extensionPath, uri + "&reacquire=1",
-			}
-		},
+		"Java": func(t *testing.T, uri string) []string { return buildJavaCommand(t, extensionPath, uri+"&reacquire=1") },
 		"Ruby": func(t *testing.T, uri string) []string {
 			return []string{harness.RequireTool(t, "ruby"), getScriptPath("outages.rb"), extensionPath, uri}
 		},

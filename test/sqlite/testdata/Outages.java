@@ -1,5 +1,5 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI
+// Usage: java Outages.java EXTENSION_PATH URI [batch]
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +86,57 @@ public class Outages {
         }
     }
 
+    // A deferred constraint fails the COMMIT of setAutoCommit(true) and keeps the transaction, as a lock does.
+    static void checkFailedFinalCommit(String url) throws Exception {
+        try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
+            pool.setJdbcUrl(url + "&foreign_keys=true");
+            pool.setMaximumPoolSize(1);
+            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                connection.setAutoCommit(false);
+                statement.executeUpdate("CREATE TABLE child(id REFERENCES item DEFERRABLE INITIALLY DEFERRED)");
+                statement.executeUpdate("INSERT INTO child VALUES (-1)");
+                expectFailure(() -> connection.setAutoCommit(true));
+                expectFailure(() -> connection.setAutoCommit(true));
+            }
+            checkAutocommitWrite(pool, other);
+        }
+    }
+
+    // The connector's own COMMIT fails after a statement that has ended beside the rows of a write.
+    static void checkStatementBesideUnreadRows(String url) throws Exception {
+        try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
+            pool.setJdbcUrl(url);
+            pool.setMaximumPoolSize(1);
+            for (String sql : new String[] {"SELECT 1 WHERE 0", "INSERT INTO item(value) VALUES ('refused')"}) {
+                for (boolean readsAllRows : new boolean[] {true, false}) {
+                    try (var connection = pool.getConnection(); var write = connection.createStatement();
+                            var statement = connection.prepareStatement(sql)) {
+                        var rows = write.executeQuery("INSERT INTO item(value) VALUES ('failed') RETURNING id");
+                        rows.next();
+                        expectFailure(statement::execute);
+                        expectFailure(readsAllRows ? rows::next : rows::close);
+                    }
+                    checkAutocommitWrite(pool, other);
+                }
+            }
+        }
+    }
+
+    // Prints how many rows a write after another borrower's failed batch has stored at its return.
+    static void writeAfterFailedBatch(String url) throws Exception {
+        try (var other = DriverManager.getConnection(url); var query = other.createStatement(); var pool = new HikariDataSource()) {
+            pool.setJdbcUrl(url);
+            pool.setMaximumPoolSize(1);
+            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                expectFailure(() -> statement.executeUpdate("BEGIN; DELETE FROM missing; COMMIT"));
+            }
+            try (var connection = pool.getConnection()) {
+                insertItem(connection, "later");
+                System.out.println(query.executeQuery("SELECT count(*) FROM item WHERE value = 'later'").getInt(1));
+            }
+        }
+    }
+
     // The BEGIN that follows a commit meets a lock.
     static void checkLockedBegin(String url) throws Exception {
         try (var holder = DriverManager.getConnection(url + "&transaction_mode=IMMEDIATE");
@@ -136,6 +187,12 @@ public class Outages {
         try (var loader = DriverManager.getConnection("jdbc:sqlite::memory:?enable_load_extension=true")) {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
         }
+        if (arguments.length > 2) {
+            writeAfterFailedBatch("jdbc:sqlite:" + arguments[1]);
+            return;
+        }
+        checkFailedFinalCommit("jdbc:sqlite:" + arguments[1]);
+        checkStatementBesideUnreadRows("jdbc:sqlite:" + arguments[1]);
         checkLockedBegin("jdbc:sqlite:" + arguments[1]);
         checkFailedModeChanges("jdbc:sqlite:" + arguments[1]);
         checkConflict("jdbc:sqlite:" + arguments[1]);

@@ -1,0 +1,30 @@
+# Java reported autocommit mode beside an open transaction
+
+**Found by** a model that tested the connectors.
+
+## How it showed
+
+After one `SQLException`, `getAutoCommit()` was true, three later writes succeeded, and none was stored. In a HikariCP pool those were other requests' writes. A local file behaves alike. There were three triggers, none of them a fault:
+
+1. The `COMMIT` of `setAutoCommit(true)` meets a lock or a deferred constraint.
+2. A statement ends beside the open `ResultSet` of a write with `RETURNING`.
+3. `executeUpdate("BEGIN; ...; COMMIT")` fails in the middle.
+
+## Cause
+
+sqlite-jdbc records its mode itself, before the statement that changes it. In autocommit mode it also follows each finished statement with a `BEGIN` and a `COMMIT` of its own, and that `COMMIT` fails beside an unfinished write. The extension corrected only a failed `BEGIN` of `setAutoCommit(false)`.
+
+## Fix
+
+After a `BEGIN` or `COMMIT` of the connector has failed, the connector has the mode that SQLite has.
+
+- `setAutoCommit` regains its previous mode. A rollback was rejected, because a second `setAutoCommit(true)` would then succeed without a commit.
+- The transaction of the connector's own `BEGIN` is rolled back, which is what its `SQLITE_BUSY` says. SQLite still returns the rows of the write and ends it without an error, so the extension throws at that end.
+
+Making that `BEGIN` fail would have let both statements succeed. No callback can do that: an authorizer runs only at the preparation, and an interrupt would also end the write.
+
+`checkFailedFinalCommit` and `checkStatementBesideUnreadRows` in `Outages.java` show both. Each failed without its part of the fix, the second also without the exception at the end.
+
+## Cost
+
+A failed `COMMIT` walks the Java stack once or twice. No successful statement does more than before, except one atomic read.
