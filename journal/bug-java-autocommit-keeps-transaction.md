@@ -23,8 +23,10 @@ After a `BEGIN` or `COMMIT` of the connector has failed, the connector has the m
 
 Making that `BEGIN` fail would have let both statements succeed. No callback can do that: an authorizer runs only at the preparation, and an interrupt would also end the write.
 
-`checkFailedFinalCommit` and `checkStatementBesideUnreadRows` in `Outages.java` show both. Each failed without its part of the fix, the second also without the exception at the end.
+The third trigger has its own rule: a call that begins and commits a transaction leaves none open after an error. I first listed it as unfixable, because no callback of SQLite reports a failed `sqlite3_exec`, and none sees a connection's return to its pool. But JNI can replace a native method, so the extension wraps `NativeDB._exec_utf8`. Refusing all writes until a `ROLLBACK` was rejected: the pool never runs one, and the refusal keeps an empty transaction open, in which later borrowers would read old rows. A transaction that a program begins in one call and ends in another stays the program's to end.
+
+`checkFailedFinalCommit`, `checkStatementBesideUnreadRows` and `checkFailedBatches` in `Outages.java` show the three. Each failed without its part of the fix, the second also without the exception at the end.
 
 ## Cost
 
-A failed `COMMIT` walks the Java stack once or twice. No successful statement does more than before, except one atomic read.
+A failed `COMMIT` walks the Java stack once or twice. A successful statement gains one atomic read, and an `executeUpdate` a few JNI calls; neither was timed. A program can no longer repeat only the `COMMIT` of a batch that has met a lock: it gets an error, and must repeat the batch. The extension keeps the connector's class loaded.

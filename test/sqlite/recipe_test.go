@@ -39,22 +39,6 @@ func buildJavaCommand(t *testing.T, arguments ...string) []string {
 	}, arguments...)
 }
 
-func TestKnownBugJavaPoolKeepsTransactionOfFailedBatch(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t)
-	creator := openConnection(t, cluster, "orders")
-	creator.executeStatements(createItems)
-	creator.close()
-	command := buildJavaCommand(t, harness.BuildExtension(t), "file:orders?vfs=picket", "batch")
-	rowCount := harness.MustRunCommand(t, cluster.NewCommand(command[0], command[1:]...))
-	require.Contains(t, []string{"0", "1"}, rowCount)
-	var violation error
-	if rowCount == "0" {
-		violation = errors.New("the write has returned without a commit")
-	}
-	knownbug.ExpectFailure(t, "a pool's next borrower writes in the transaction of a failed batch", violation)
-}
-
 // Each program opens its database as the manual shows, and checks the errors of its calls.
 // It commits three rows with the value "stored", and no other.
 func TestRecipesStoreOnlyReportedCommits(t *testing.T) {

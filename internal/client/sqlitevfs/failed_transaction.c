@@ -199,6 +199,23 @@ void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection) {
     }
 }
 
+void picket_abort_transaction(const abi_routines *sqlite, sqlite3 *connection) {
+    picket_file *file;
+    for (int index = 0; get_file(sqlite, connection, index, &file); index++) {
+        if (file != NULL && file->connection != NULL) {
+            (void)sqlite->exec(connection, "ROLLBACK; BEGIN", NULL, NULL, NULL);
+            start_watch(file, false);
+            picket_failed_transaction *failed = find_record(sqlite, connection);
+            if (failed != NULL) {
+                set_autocommit(failed, true);
+            } else {
+                (void)sqlite->exec(connection, "ROLLBACK", NULL, NULL, NULL);
+            }
+            return;
+        }
+    }
+}
+
 void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connection) {
     picket_file *file;
     for (int index = 0; get_file(sqlite, connection, index, &file); index++) {

@@ -37,6 +37,10 @@ extern bool (*picket_host_assumes_transaction)(void);
 // connector that assumes a transaction needs the same rules after every other rollback by SQLite.
 void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection);
 
+// Rolls back the open transaction of a connection with a Picket database, as a failure would. The
+// program's ROLLBACK then succeeds, and its COMMIT fails. No statement may be running.
+void picket_abort_transaction(const abi_routines *sqlite, sqlite3 *connection);
+
 // Follows a change of the application's trace callback, under the mutex of connection.
 void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connection);
 

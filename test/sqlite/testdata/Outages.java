@@ -1,5 +1,5 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI [batch]
+// Usage: java Outages.java EXTENSION_PATH URI
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -122,17 +122,32 @@ public class Outages {
         }
     }
 
-    // Prints how many rows a write after another borrower's failed batch has stored at its return.
-    static void writeAfterFailedBatch(String url) throws Exception {
-        try (var other = DriverManager.getConnection(url); var query = other.createStatement(); var pool = new HikariDataSource()) {
+    static void checkFailedBatches(String url) throws Exception {
+        try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
             pool.setJdbcUrl(url);
             pool.setMaximumPoolSize(1);
-            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
-                expectFailure(() -> statement.executeUpdate("BEGIN; DELETE FROM missing; COMMIT"));
+            String insert = "INSERT INTO item VALUES (7, 'failed')";
+            for (String failure : new String[] {insert, "DELETE FROM missing"}) {
+                for (String recovery : new String[] {"none", "ROLLBACK", "COMMIT"}) {
+                    try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                        expectFailure(() -> statement.executeUpdate("BEGIN; " + insert + "; " + failure + "; COMMIT; -- done"));
+                        if (recovery.equals("ROLLBACK")) {
+                            statement.execute(recovery);
+                        } else if (recovery.equals("COMMIT")) {
+                            expectFailure(() -> statement.execute(recovery));
+                        }
+                    }
+                    checkAutocommitWrite(pool, other);
+                }
             }
-            try (var connection = pool.getConnection()) {
-                insertItem(connection, "later");
-                System.out.println(query.executeQuery("SELECT count(*) FROM item WHERE value = 'later'").getInt(1));
+            // The program continues a transaction that the batch does not both begin and commit.
+            for (String[] batches : new String[][] {{"BEGIN", insert + "; bad; COMMIT"}, {"SELECT 1", "BEGIN; " + insert + "; bad"}}) {
+                try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                    statement.executeUpdate(batches[0]);
+                    expectFailure(() -> statement.executeUpdate(batches[1]));
+                    expectFailure(() -> statement.executeUpdate(insert));
+                    statement.executeUpdate("DELETE FROM item WHERE id = 7; COMMIT");
+                }
             }
         }
     }
@@ -187,10 +202,7 @@ public class Outages {
         try (var loader = DriverManager.getConnection("jdbc:sqlite::memory:?enable_load_extension=true")) {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
         }
-        if (arguments.length > 2) {
-            writeAfterFailedBatch("jdbc:sqlite:" + arguments[1]);
-            return;
-        }
+        checkFailedBatches("jdbc:sqlite:" + arguments[1]);
         checkFailedFinalCommit("jdbc:sqlite:" + arguments[1]);
         checkStatementBesideUnreadRows("jdbc:sqlite:" + arguments[1]);
         checkLockedBegin("jdbc:sqlite:" + arguments[1]);
