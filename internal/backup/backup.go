@@ -212,7 +212,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		if placement.GetDatabaseName(result.Name) != result.Name && state.Checkpoint.CloneTime != 0 {
 			writer.CreationTime = time.UnixMilli(state.Checkpoint.CloneTime)
 		}
-		writer.LossTime = tip.FindLossTime(result.position, source.GetHistory())
+		writer.CheckLoss(ctx, tip, source, useTemporaryFile)
 		if result.Upload, err = writer.AddState(ctx, result.Name, source, forcesBase || isNameReused); err == nil && result.Upload != archive.Unchanged {
 			result.LossTime = writer.LossTime
 		}

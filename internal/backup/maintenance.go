@@ -6,10 +6,12 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 const (
-	maxPruneInterval = time.Hour
+	maxPruneInterval      = time.Hour
+	historyRecordInterval = 2 * time.Second
 	// A regrouping writes a segment and its marker for each database that has changed. These intervals allow 40 a second for all services.
 	minRegroupInterval         = 5 * time.Minute
 	regroupIntervalPerDatabase = 25 * time.Millisecond
@@ -54,6 +56,21 @@ func (s *Service) runRegroupings(ctx context.Context) {
 			age *= 3
 		}
 		s.regroupBundles(ctx, *s.collector.member.Load(), startTime.Add(-age))
+	}
+}
+
+// runHistoryRecords stores the evidence by which a later pass finds a restore of disks.
+func (s *Service) runHistoryRecords(ctx context.Context) {
+	var recorded placement.HistoryPosition
+	for clock.Sleep(ctx, historyRecordInterval) == nil {
+		history := s.copier.Catalog.GetHistory()
+		if history.GetPosition() == recorded || s.schedule.getRoundError() != nil {
+			continue
+		}
+		err := s.copier.Archive.RecordHistory(ctx, history)
+		if s.reportFailure(ctx, "upload of the cluster's history position has failed", err); err == nil {
+			recorded = history.GetPosition()
+		}
 	}
 }
 

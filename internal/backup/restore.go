@@ -106,12 +106,7 @@ func (r *Restorer) useTemporaryFile(ctx context.Context, state State, use func(*
 		return err
 	}
 	defer r.temporarySpace.Release(reservedSize)
-	file, err := createTemporaryFile()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	return use(file)
+	return useTemporaryFile(use)
 }
 
 // checkDestination spares a refused or repeated restore its load. It takes no

@@ -74,6 +74,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer cancel()
 	s.tasks.Go(func() { s.runPrunes(ctx) })
 	s.tasks.Go(func() { s.runRegroupings(ctx) })
+	s.tasks.Go(func() { s.runHistoryRecords(ctx) })
 	s.tasks.Go(func() { s.runReceiver(ctx) })
 	s.tasks.Go(func() { s.runAudits(ctx, false) })
 	s.tasks.Go(func() { s.runAudits(ctx, true) })

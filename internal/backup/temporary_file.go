@@ -33,3 +33,13 @@ func createTemporaryFile() (*os.File, error) {
 	}
 	return file, nil
 }
+
+// useTemporaryFile calls use with an empty file, and then deletes that.
+func useTemporaryFile(use func(*os.File) error) error {
+	file, err := createTemporaryFile()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	return use(file)
+}

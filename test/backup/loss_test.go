@@ -1,8 +1,11 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,6 +43,34 @@ func TestAcceptedLossIsNotRecordedAsADeletion(t *testing.T) {
 	s.runBackup("create")
 	s.MustRunPicket("db", "delete", "orders")
 	s.expectStatuses(s.runBackup("create"), "orders deleted")
+}
+
+func TestRestoreOfDisksIsALossOnlyForChangedDatabases(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("opened", createTable)
+	s.executeAndClose("orders", createTable)
+	s.runBackup("create")
+	s.copyDisks("", ".saved")
+	running := s.startService()
+	running.waitUntilCurrent()
+	s.executeAndClose("opened", "SELECT count(*) FROM item")
+	s.executeAndClose("orders", insertRows(1))
+	lostHash := s.waitUntilRestorable()
+	// The monitors have had an election since the copy, so each position that the service stores is lost.
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, err := os.Stat(filepath.Join(s.directory, "history"))
+		return err
+	})
+	running.stop()
+	lostFlag := formatTimeFlag(time.Now())
+	s.copyDisks(".saved", "")
+	s.executeAndClose("orders", slices.Repeat([]string{insertRows(1)}, 10)...)
+	s.runBackup("create")
+	_, err := s.RunPicket(s.listArguments("prune", "--retain", "0s")...)
+	require.ErrorContains(t, err, `"orders": the cluster may have lost commits`)
+	require.NotContains(t, err.Error(), `"opened"`)
+	require.Equal(t, lostHash, hashFile(t, s.restoreFile(lostFlag)))
 }
 
 func TestEmptiedClusterCannotWriteToItsBackup(t *testing.T) {

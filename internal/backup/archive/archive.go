@@ -3,12 +3,14 @@
 //	picket-backup                           the descriptor
 //	series/ID/points/NUMBER                 the manifest of a restore point
 //	series/ID/points/NUMBER.TIME.SIZE       its summary, an empty object
+//	series/ID/points/NUMBER.lost-TIME       the marker of a point that follows lost commits
 //	series/ID/layers/LAYER.N.part           blocks
 //	series/ID/layers/LAYER.N.index          their checksums
 //	series/ID/log/SEGMENT                   records of that series
 //	series/ID/points/first                  the number of the first point, until that exists
 //	log/BUNDLE                              recent records of many series
 //	moved/RECEIPT                           the bundles that a regrouping has replaced with segments
+//	history/TIMELINE-TICK-TIME              the latest position of the cluster that a service has seen
 //	erased/KIND/TIME                        the latest deletion whose database or snapshot a prune has erased
 //
 // These invariants let any number of writers and pruners work without a lock:

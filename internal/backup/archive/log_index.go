@@ -91,6 +91,8 @@ type LogReader struct {
 
 	mutex   sync.Mutex
 	bundles *logIndex
+	// observations is nil until they have been listed.
+	observations *[]observation
 }
 
 // NewLogReader returns a reader for all series.

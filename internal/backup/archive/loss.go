@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -18,13 +19,18 @@ import (
 
 // Tip is the newest state of a series at some time.
 type Tip struct {
-	Time time.Time
-	mark Mark
-	// history is that of the newest point, and timelineID that of the last record, or else of that point.
-	history    placement.HistoryPosition
+	// state has the newest point, and the time and the mark of the end of the log after it.
+	state State
+	// timelineID is that of the last record, or else of the point.
 	timelineID uint64
-	// forkTime is zero, or the time of the last record of a history that a later timeline has replaced.
+	// forkTime is the result of findForkTime.
 	forkTime time.Time
+	// unreadableTime is zero, or the end of the log objects that may continue state, and that the storage cannot read.
+	unreadableTime time.Time
+	// hasPayload says that a record after the point may change a block.
+	hasPayload bool
+	// observedPositions are those of the cluster's history that a service has stored since the point.
+	observedPositions []placement.HistoryPosition
 }
 
 // FindTip returns nil if the series has no intact state, or if position, which the cluster has listed, is unknown and the timeline is unchanged.
@@ -34,56 +40,50 @@ func (w *Writer) FindTip(ctx context.Context, logs *LogReader, position wire.Pos
 	if newest == nil || !newest.Position.Exists || history.GetPosition().TimelineID == newest.history.TimelineID && position.LSN == 0 {
 		return nil, nil //nolint:nilnil // No tip is a valid result.
 	}
-	return logs.findTip(ctx, w.series, newest, math.MaxInt64)
+	tip, err := logs.findTip(ctx, w.series, newest, math.MaxInt64)
+	if err == nil && (tip.hasPayload || !tip.unreadableTime.IsZero()) {
+		tip.observedPositions, err = logs.getObservations(ctx, newest.scanTime)
+	}
+	return tip, err
 }
 
 // findTip follows the runs of s that end before endTime, from point on.
-func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endTime int64) (tip *Tip, err error) {
+func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endTime int64) (*Tip, error) {
+	var tip Tip
 	afterLSN := point.Position.LSN
-	_, err = r.useLog(ctx, s, &afterLSN, endTime, func(entries []runEntry) error {
+	damagedObjects, err := r.useLog(ctx, s, &afterLSN, endTime, func(entries []runEntry) error {
 		entries = slices.DeleteFunc(entries, func(entry runEntry) bool {
 			return entry.lastTime >= endTime || point.hasLostRecord(entry.timelineID, entry.lastTime)
 		})
-		finder := s.followToEnd(ctx, point, entries)
-		tip = &Tip{Time: finder.getEndTime(), mark: finder.mark, history: point.history, timelineID: point.history.TimelineID, forkTime: findForkTime(entries)}
-		if index := slices.IndexFunc(entries, func(entry runEntry) bool { return entry.last == tip.mark }); index >= 0 {
+		tip = Tip{state: State{series: s, logs: r, manifest: point}, timelineID: point.history.TimelineID}
+		for index := 0; index < len(entries) && !tip.hasPayload; index++ {
+			var err error
+			if tip.hasPayload, err = s.archive.hasPayloadAfter(ctx, entries[index], point.Position.LSN); err != nil {
+				return err
+			}
+		}
+		mark, entries, err := s.archive.skipEmptyForks(ctx, GetMark(point.Position), entries)
+		if err != nil {
+			return err
+		}
+		start := *point
+		start.Position.LSN, start.Position.Checksum = mark.LSN, mark.Checksum
+		finder := s.followToEnd(ctx, &start, entries)
+		tip.state.Position.LSN, tip.state.Position.Checksum, tip.state.Time, tip.forkTime = finder.mark.LSN, finder.mark.Checksum, finder.getEndTime(), findForkTime(entries)
+		if index := slices.IndexFunc(entries, func(entry runEntry) bool { return entry.last == finder.mark }); index >= 0 {
 			tip.timelineID = entries[index].timelineID
 		}
 		return finder.err
 	})
-	return tip, err
-}
-
-// findForkTime takes the runs after a point by their first LSN. Only a late run repeats records under another timeline.
-func findForkTime(entries []runEntry) (forkTime time.Time) {
-	for index, first := range entries {
-		for _, second := range entries[index+1:] {
-			if second.previous.LSN >= first.last.LSN {
-				break
-			} else if first.isLate || second.isLate || first.timelineID == second.timelineID {
-				continue
-			}
-			lost, replacement := first, second
-			if second.lastTime < first.lastTime {
-				lost, replacement = second, first
-			}
-			if endTime := findLostHistoryEnd(entries, lost, replacement); endTime.After(forkTime) {
-				forkTime = endTime
-			}
+	if err != nil {
+		return nil, err
+	}
+	for _, damaged := range damagedObjects {
+		if lastTime := time.UnixMicro(damaged.lastTime); errors.Is(damaged.err, bucket.ErrUnreadable) && damaged.lastTime >= tip.state.getMinNextTime() && lastTime.After(tip.unreadableTime) {
+			tip.unreadableTime = lastTime
 		}
 	}
-	return forkTime
-}
-
-// findLostHistoryEnd returns the time of the last record that continues lost. Before replacement, its own history has only lower LSNs than lost.last.
-func findLostHistoryEnd(entries []runEntry, lost, replacement runEntry) time.Time {
-	endTime := lost.lastTime
-	for _, entry := range entries {
-		if entry.last.LSN >= lost.last.LSN && entry.lastTime < replacement.firstTime {
-			endTime = max(endTime, entry.lastTime)
-		}
-	}
-	return time.UnixMicro(endTime)
+	return &tip, nil
 }
 
 // FindLossTime returns zero if the state at position descends from t, and otherwise the time of the last commit that it may lack.
@@ -91,7 +91,13 @@ func (t *Tip) FindLossTime(position wire.Position, history *placement.History) t
 	if t == nil {
 		return time.Time{}
 	}
-	return t.compareState(position, !IsLosslessSince(history, t.history) && t.timelineID != history.GetPosition().TimelineID)
+	// A record of the current timeline follows every loss.
+	hasHistoryLoss := t.timelineID != history.GetPosition().TimelineID && (!IsLosslessSince(history, t.state.manifest.history) ||
+		slices.ContainsFunc(t.observedPositions, func(observed placement.HistoryPosition) bool { return !history.CoversPosition(observed) }))
+	if hasHistoryLoss && !t.unreadableTime.IsZero() {
+		return t.unreadableTime
+	}
+	return t.compareState(position, hasHistoryLoss)
 }
 
 // compareState is FindLossTime. hasHistoryLoss says that the cluster's history shows a loss that can concern t.
@@ -99,54 +105,30 @@ func (t *Tip) compareState(position wire.Position, hasHistoryLoss bool) time.Tim
 	switch {
 	case !t.forkTime.IsZero():
 		return t.forkTime
-	case t.mark == GetMark(position):
+	case GetMark(t.state.Position) == GetMark(position):
 		return time.Time{}
-	case t.mark.LSN >= position.LSN, hasHistoryLoss:
-		return t.Time
+	case t.state.Position.LSN >= position.LSN, hasHistoryLoss:
+		return t.state.Time
 	}
 	return time.Time{}
+}
+
+// CheckLoss sets LossTime for source, which w adds next. Records that change no block are no commits,
+// so a source with the content of tip has lost none. useTemporaryFile is that of State.MatchesSource.
+func (w *Writer) CheckLoss(ctx context.Context, tip *Tip, source Source, useTemporaryFile func(use func(*os.File) error) error) {
+	if w.LossTime = tip.FindLossTime(source.GetPosition(), source.GetHistory()); w.LossTime.IsZero() || !tip.forkTime.IsZero() || w.LossTime.Equal(tip.unreadableTime) {
+		return
+	}
+	state := tip.state
+	state.maxTime = state.Time.UnixMicro()
+	// A comparison that fails leaves the notice, and does not prevent the point.
+	if isEqual, err := state.MatchesSource(ctx, source, useTemporaryFile); err == nil && isEqual && GetMark(state.Position) == GetMark(tip.state.Position) {
+		// A new point ends the lost records, which a later pass could not tell from commits.
+		w.LossTime, w.LogStartTime = time.Time{}, time.Now()
+	}
 }
 
 // DescribeLoss returns the notice for a result of Tip.FindLossTime.
 func DescribeLoss(lossTime time.Time) string {
 	return fmt.Sprintf("the cluster may have lost commits that the backup has; `picket backup restore --at %s` returns them", FormatTime(lossTime))
-}
-
-// checkLosses fails if dropped, the points before successor, may have the only copy of a commit.
-func (s Series) checkLosses(ctx context.Context, dropped []Point, successor *Manifest) error {
-	points := append(slices.Clone(dropped), Point{successor.summarize(), successor.sequence})
-	for index := len(points) - 1; index > 0 && !points[index].IsDeleted; index-- {
-		switch lossTime, err := s.readLossTime(ctx, points[index-1], points[index]); {
-		case errors.Is(err, bucket.ErrUnreadable):
-			// The manifest may be intact, and a later prune may read it.
-			return fmt.Errorf("%w; it may record lost commits, so the earlier points stay until it is readable, or until `picket backup prune --discard-lost`", err)
-		case err != nil && !errors.Is(err, ErrDamaged):
-			return err
-		case !lossTime.IsZero():
-			return fmt.Errorf("%s, and they stay until `picket backup prune --discard-lost`", DescribeLoss(lossTime))
-		}
-	}
-	return nil
-}
-
-// readLossTime returns the result of Tip.FindLossTime for point. If its writer could not read the manifest of previous, it compares the two itself.
-func (s Series) readLossTime(ctx context.Context, previous, point Point) (time.Time, error) {
-	manifest, err := s.ReadManifest(ctx, point)
-	switch {
-	case err != nil:
-		return time.Time{}, err
-	case manifest.lossTime != 0:
-		return time.UnixMicro(manifest.lossTime), nil
-	case manifest.predecessorID != 0 || previous.IsDeleted || !manifest.StartsLog():
-		return time.Time{}, nil
-	}
-	predecessor, err := s.ReadManifest(ctx, previous)
-	if err != nil {
-		return time.Time{}, err
-	}
-	tip, err := s.NewLogReader().findTip(ctx, s, predecessor, manifest.scanTime)
-	if err != nil {
-		return time.Time{}, err
-	}
-	return tip.compareState(manifest.Position, false), nil
 }

@@ -32,6 +32,8 @@ type prunePlan struct {
 	// oldest is the first point to retain, or nil. dropped has the points before it.
 	oldest  *Manifest
 	dropped []Point
+	// pointNames is the listing of the point directory.
+	pointNames []string
 	// erasureTime is that of the latest deletion among oldest and dropped, or zero.
 	erasureTime time.Time
 	// straddling has the segments that may have records from both sides of oldest, if that has no older blocks.
@@ -57,7 +59,7 @@ func (s Series) pruneObjects(ctx context.Context, cutoff time.Time, prefix strin
 		return result, err
 	}
 	if len(plan.dropped) > 0 && !discardsLost {
-		if err := s.checkLosses(ctx, plan.dropped, plan.oldest); err != nil {
+		if err := s.checkLosses(ctx, &plan); err != nil {
 			return result, err
 		}
 	}
@@ -139,7 +141,7 @@ func (s Series) planPrune(ctx context.Context, cutoff time.Time, prefix string, 
 		}
 		usedLayers, previousID = append(usedLayers, manifest.layers...), manifest.getID(point.sequence)
 	}
-	plan.oldest, plan.dropped = oldestManifest, dropped
+	plan.oldest, plan.dropped, plan.pointNames = oldestManifest, dropped, pointNames
 	for _, point := range append(slices.Clone(dropped), oldest) {
 		if point.IsDeleted && !point.Time.After(cutoff) {
 			plan.erasureTime = point.Time

@@ -222,6 +222,11 @@ func (w *Writer) commitPoint(ctx context.Context, manifest *Manifest) error {
 		}
 		return err
 	}
+	if manifest.lossTime != 0 {
+		if err := ignoreExisting(s.archive.writeObject(ctx, s.getLossMarkerKey(w.sequence, manifest.lossTime), nil)); err != nil {
+			return err
+		}
+	}
 	// After any error the manifest may be stored, so its layer stays.
 	key := s.getManifestKey(w.sequence)
 	object := s.archive.encodeObject(key, codec.AppendValue(nil, manifest))
