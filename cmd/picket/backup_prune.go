@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/backup"
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 )
@@ -15,6 +17,20 @@ type pruneResult struct {
 	ObjectCount int `json:"deleted_objects"`
 }
 
+// nodeTimeTimeout bounds the delay of a prune by a cluster that is down.
+const nodeTimeTimeout = 10 * time.Second
+
+// fetchNodeTimes returns none without a configuration or a cluster, because a prune needs neither.
+func (f *backupFlags) fetchNodeTimes(ctx context.Context) (times []time.Time, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeTimeout)
+	defer cancel()
+	_ = f.bindCatalog(func(_ *cobra.Command, databases *catalog.Catalog, _ []string) (err error) {
+		times, err = databases.FetchNodeTimes(ctx)
+		return err
+	})(nil, nil)
+	return times, nil
+}
+
 func newBackupPruneCommand(flags *backupFlags) *cobra.Command {
 	var retention time.Duration
 	var discardsLost bool
@@ -22,14 +38,19 @@ func newBackupPruneCommand(flags *backupFlags) *cobra.Command {
 		Use:   "prune URL --retain DURATION",
 		Short: "Delete what no restore within the retention needs",
 		Long: `Delete the objects that no restore to a time within DURATION needs. The newest point of a database
-stays unless the database has been deleted for that long. It is safe beside a running service.`,
+stays unless the database has been deleted for that long. It is safe beside a running service.
+It fails if the clocks of the storage and of the nodes contradict that of this machine.`,
 		Example: "  picket backup prune s3://backups/picket --retain 7d",
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
 			if err := backups.CheckSupport(command.Context()); err != nil {
 				return err
 			}
-			cutoff := time.Now().Add(-retention)
+			now, err := backup.ConfirmTime(command.Context(), backups, flags.fetchNodeTimes)
+			if err != nil {
+				return err
+			}
+			cutoff := now.Add(-retention)
 			regroupErr := backup.RegroupBundles(command.Context(), backups, archive.Regrouping{Cutoff: cutoff, ExpiryTime: cutoff})
 			results, err := mapSeries(command, backups, func(series archive.Series) pruneResult {
 				prune := series.Prune

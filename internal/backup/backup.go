@@ -52,8 +52,8 @@ type target struct {
 	history *placement.History
 	// absenceTime is a time at which the cluster had no database of this series, or zero if none is known.
 	absenceTime time.Time
-	// logStartTime is that of archive.Writer.
-	logStartTime time.Time
+	// logStartTime and deletionTime are those of archive.Writer.
+	logStartTime, deletionTime time.Time
 	// needsBase says that the newest point is damaged.
 	needsBase bool
 	// logs is shared by the targets of one listing.
@@ -95,6 +95,9 @@ func MapInParallel[Input, Result any](inputs []Input, convert func(Input) Result
 func (c *Copier) CopyAll(ctx context.Context, progress *catalog.Progress) ([]PassResult, error) {
 	targets, _, err := c.listTargets(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := c.confirmTime(ctx); err != nil {
 		return nil, err
 	}
 	progress.AddTotal(int64(len(targets)))
@@ -220,6 +223,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 	})
 	switch isMissing := errors.Is(err, quorum.ErrNotFound); {
 	case isMissing && hasState:
+		writer.DeletionTime = copied.deletionTime
 		result.Upload, err = c.recordDeletion(ctx, writer)
 	case isMissing, copied.name == "" && errors.Is(err, wire.StatusDenied):
 		// A name that the certificate does not allow is absent from the list too, but is not deleted.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,8 @@ const (
 	finalUploadTimeout = 10 * time.Second
 	// maxRecordAge bounds the time by which a client can antedate a record.
 	maxRecordAge = time.Minute
+	// maxDeletionCount bounds the reported deletions that wait for their pass.
+	maxDeletionCount = 1024
 )
 
 // collector receives forwarded records, and stores them in bundles. It refuses records when it is
@@ -45,14 +48,20 @@ type collector struct {
 	recordCount, refusalCount, bundleCount atomic.Uint64
 	// bundles has room for all that maxCollectedSize allows.
 	bundles chan *bundle
+	// deletions has the reported deletions of snapshots. If it is full, a round records them.
+	deletions chan target
+	processID uint64
 
 	mutex sync.Mutex
+	// lastBundleNumber is that of the latest bundle that has been opened.
+	lastBundleNumber uint64
 	// open is nil, or the last of unstored.
 	open     *bundle
 	unstored []*bundle
 }
 
 type bundle struct {
+	number uint64
 	// runs is indexed by the lock name.
 	runs map[string][]archive.Run
 	size int
@@ -66,6 +75,7 @@ type bundle struct {
 func newCollector(copier *Copier, getHistory func() *placement.History, reportFailure func(error)) *collector {
 	c := &collector{archive: copier.Archive, prefix: copier.Prefix, reportFailure: reportFailure, getHistory: getHistory, startTime: time.Now()}
 	c.bundles = make(chan *bundle, 2*maxCollectedSize/archive.MaxLogObjectSize+2*maxSmallUploadCount)
+	c.deletions, c.processID = make(chan target, maxDeletionCount), rand.Uint64()
 	c.member.Store(new(""))
 	return c
 }
@@ -73,18 +83,31 @@ func newCollector(copier *Copier, getHistory func() *placement.History, reportFa
 // HandleRequest implements transport.Handler.
 func (c *collector) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
 	now := time.Now()
+	var receipt wire.Message
 	var err error
 	if forwarded, isForwarded := request.(*wire.ForwardRecords); isForwarded {
-		err = c.addRecords(peer, forwarded, now)
+		if err = c.addRecords(peer, forwarded, now); forwarded.NeedsReceipt {
+			receipt = c.getReceipt()
+		}
 	} else {
 		err = fmt.Errorf("%w: a backup service does not handle %T", wire.StatusInvalid, request)
 	}
 	if err != nil {
 		c.refusalCount.Add(1)
 	}
-	reply := wire.NewReply(nil, err)
+	reply := wire.NewReply(receipt, err)
 	reply.Clock.Time = time.Duration(removeClockSteps(now, c.startTime).UnixNano())
 	responder.QueueReply(&reply)
+}
+
+func (c *collector) getReceipt() *wire.ForwardReceipt {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	receipt := &wire.ForwardReceipt{ProcessID: c.processID, BundleNumber: c.lastBundleNumber, StoredBundleNumber: c.lastBundleNumber}
+	if len(c.unstored) > 0 {
+		receipt.StoredBundleNumber = c.unstored[0].number - 1
+	}
+	return receipt
 }
 
 // FinishBatch implements transport.Handler.
@@ -104,6 +127,9 @@ func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardR
 		if err := c.archive.CheckTimeline(history, log.TimelineID); err != nil {
 			return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
 		}
+		if log.IsDeletion() {
+			continue
+		}
 		for index := range log.Records {
 			if err := archive.ValidateRecord(&log.Records[index].Record); err != nil {
 				return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
@@ -119,10 +145,22 @@ func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardR
 
 func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecords, now time.Time) error {
 	size, err := c.validateRequest(peer, request)
-	if size == 0 {
+	if err != nil {
 		return err
 	}
 	convertTimes(request, now, removeClockSteps(now, c.startTime))
+	logs := slices.DeleteFunc(slices.Clone(request.Logs), func(log wire.ForwardedLog) bool {
+		if log.IsDeletion() {
+			select {
+			case c.deletions <- target{series: c.archive.GetSeries(log.Name), deletionTime: time.UnixMicro(log.Records[0].Time)}:
+			default:
+			}
+		}
+		return log.IsDeletion()
+	})
+	if len(logs) == 0 {
+		return nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	totalSize := size
@@ -136,11 +174,12 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 		c.sealBundleLocked()
 	}
 	if c.open == nil {
-		c.open = &bundle{runs: map[string][]archive.Run{}, firstTime: now.UnixMicro(), openTime: now}
+		c.lastBundleNumber++
+		c.open = &bundle{number: c.lastBundleNumber, runs: map[string][]archive.Run{}, firstTime: now.UnixMicro(), openTime: now}
 		c.unstored = append(c.unstored, c.open)
 	}
 	c.open.size += size
-	for _, log := range request.Logs {
+	for _, log := range logs {
 		c.open.runs[log.Name] = archive.AppendRuns(c.open.runs[log.Name], archive.Run{TimelineID: log.TimelineID, Records: log.Records})
 		c.open.firstTime = min(c.open.firstTime, log.Records[0].Time)
 		c.chains.addRecords(log.Name, log.Records)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
@@ -120,6 +121,40 @@ func TestCollectorIsBoundedAndKeepsWhatItHasAccepted(t *testing.T) {
 		require.EqualValues(t, maxSmallUploadCount+1, c.bundleCount.Load())
 		require.Zero(t, time.Since(c.getStoredTime()))
 	})
+}
+
+func TestReceiptCoversOnlyStoredRecords(t *testing.T) {
+	t.Parallel()
+	newTestCollector(t) // The channels of the shared compressors must not belong to the bubble.
+	synctest.Test(t, func(t *testing.T) {
+		c, objects := newTestCollector(t)
+		objects.isFailing.Store(true)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.runUploads(ctx)
+		require.NoError(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()))
+		bundleNumber := c.getReceipt().BundleNumber
+		time.Sleep(time.Minute)
+		require.Less(t, c.getReceipt().StoredBundleNumber, bundleNumber)
+		objects.isFailing.Store(false)
+		time.Sleep(2 * bundleInterval)
+		require.Equal(t, bundleNumber, c.getReceipt().StoredBundleNumber)
+	})
+}
+
+func TestDeletionIsReportedOnlyToAServiceThatKnowsIt(t *testing.T) {
+	t.Parallel()
+	request := buildRequest(testName, 1)
+	snapshotName := catalog.Reference{Name: testName, Label: "nightly"}.GetLockName()
+	request.Logs = append(request.Logs, wire.ForwardedLog{Name: snapshotName, Records: make([]wire.TimedRecord, 1)})
+	for version, deletionCount := range map[codec.Version]int{4: 0, 5: 1} {
+		var received wire.ForwardRecords
+		require.NoError(t, codec.DecodeVersion(codec.AppendVersion(nil, request, version), &received, version, false))
+		c, _ := newTestCollector(t)
+		require.NoError(t, c.addRecords(&tenant, &received, time.Now()))
+		require.Len(t, c.deletions, deletionCount)
+		require.EqualValues(t, 1, c.recordCount.Load())
+	}
 }
 
 func TestServiceIsUnhealthyWhileUploadsFail(t *testing.T) {

@@ -33,16 +33,20 @@ func RegroupBundles(ctx context.Context, backups *archive.Archive, options archi
 	return backups.Regroup(ctx, options)
 }
 
-// getCutoff returns the start of the retention. It ignores a forward step of the clock since the start of the service, which would expire the backup.
-func (s *Service) getCutoff() time.Time {
-	now := time.Now()
-	return time.UnixMicro(min(now.UnixMicro(), removeClockSteps(now, s.startTime).UnixMicro())).Add(-s.retention)
+// fetchCutoff returns the start of the retention. It ignores a forward step of the clock since the start of the service, which would expire the backup.
+func (s *Service) fetchCutoff(ctx context.Context) (time.Time, error) {
+	confirmedTime, err := s.copier.confirmTime(ctx)
+	return time.UnixMicro(min(confirmedTime.UnixMicro(), removeClockSteps(time.Now(), s.startTime).UnixMicro())).Add(-s.retention), err
 }
 
 func (s *Service) regroupBundles(ctx context.Context, writer string, cutoff time.Time) {
-	s.reportFailure(ctx, "regrouping of the log has failed", RegroupBundles(ctx, s.copier.Archive, archive.Regrouping{
-		Writer: writer, Cutoff: cutoff, ExpiryTime: s.getCutoff(), AwaitTurn: s.regroupLimiter.Wait, ReportDamage: s.schedule.requirePoints,
-	}))
+	expiryTime, err := s.fetchCutoff(ctx)
+	if err == nil {
+		err = RegroupBundles(ctx, s.copier.Archive, archive.Regrouping{
+			Writer: writer, Cutoff: cutoff, ExpiryTime: expiryTime, AwaitTurn: s.regroupLimiter.Wait, ReportDamage: s.schedule.requirePoints,
+		})
+	}
+	s.reportFailure(ctx, "regrouping of the log has failed", err)
 }
 
 func (s *Service) runRegroupings(ctx context.Context) {
@@ -80,7 +84,11 @@ func (s *Service) runPrunes(ctx context.Context) {
 		if s.schedule.getRoundError() != nil {
 			continue
 		}
-		cutoff := s.getCutoff()
+		cutoff, err := s.fetchCutoff(ctx)
+		if err != nil {
+			s.reportFailure(ctx, "prune has failed", err)
+			continue
+		}
 		s.regroupBundles(ctx, "", cutoff)
 		MapInParallel(s.schedule.listTargets(), func(pruned target) error {
 			result, err := pruned.series.Prune(ctx, cutoff, s.copier.Prefix)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// comparedSizePerSecond spaces the passes of a database by its size, because each compares all of its checksums.
+	// Each pass compares all blocks, so a database pauses for as long as its last increment has taken. Its size and maxPassInterval bound that.
 	comparedSizePerSecond = 64 << 20
 	minPassInterval       = time.Second
 	maxPassInterval       = 15 * time.Minute
@@ -56,6 +56,8 @@ type scheduleEntry struct {
 	passTime     time.Time
 	passPosition wire.Position
 	passHistory  placement.HistoryPosition
+	// incrementDuration is that of the latest pass, or 0 if that has written a base.
+	incrementDuration time.Duration
 	// positionTime is when that pass had found passPosition.
 	positionTime time.Time
 	// passLogStartTime is the logStartTime of the latest pass.
@@ -99,7 +101,7 @@ func (e *scheduleEntry) getInterval() time.Duration {
 	if e.failureCount > 0 && !e.isWriteFailing {
 		return minRoundInterval<<min(e.failureCount-1, maxBackoffShift) - minRoundInterval
 	}
-	return min(time.Duration(e.position.Size/comparedSizePerSecond)*time.Second, maxPassInterval)
+	return min(2*e.incrementDuration, time.Duration(e.position.Size/comparedSizePerSecond)*time.Second, maxPassInterval)
 }
 
 // updateTargets takes the result of a listing, and returns the entries that are due, in the order of sortByUrgency.
@@ -200,6 +202,9 @@ func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry.isRunning, entry.isWriteFailing = false, errors.Is(result.Err, archive.ErrWriteFailed)
+	if entry.incrementDuration = time.Since(entry.passTime); result.Err == nil && result.Kind == "base" {
+		entry.incrementDuration = 0
+	}
 	if result.Err == nil {
 		entry.hasSucceeded, entry.failureCount, entry.currentTime, entry.passPosition = true, 0, result.stateTime, result.position
 		entry.passHistory, entry.positionTime = result.history, result.positionTime

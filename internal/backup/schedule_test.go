@@ -125,3 +125,23 @@ func TestServiceIsUnhealthyWhileAListingHangs(t *testing.T) {
 		require.ErrorContains(t, err, "has not answered")
 	})
 }
+
+func TestGapOfALargeDatabaseWaitsOnlyAsLongAsItsLastIncrement(t *testing.T) {
+	t.Parallel()
+	const passDuration = 20 * time.Second
+	for kind, expectedDelay := range map[string]time.Duration{"base": 0, "increment": passDuration} {
+		synctest.Test(t, func(t *testing.T) {
+			s, position := &schedule{chains: &chainTable{}}, wire.Position{LSN: 1, Size: 50 << 30, Exists: true}
+			entry := updateOneTarget(s, position)[0]
+			s.startPass(entry)
+			time.Sleep(passDuration)
+			s.finishPass(entry, PassResult{Name: testName, Upload: archive.Upload{Kind: kind}, position: position, stateTime: entry.passTime, positionTime: entry.passTime})
+			position.LSN++
+			endTime := time.Now()
+			for len(updateOneTarget(s, position)) == 0 {
+				time.Sleep(time.Second)
+			}
+			require.Equal(t, expectedDelay, time.Since(endTime), kind)
+		})
+	}
+}

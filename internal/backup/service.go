@@ -76,13 +76,19 @@ func (s *Service) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.runRegroupings(ctx) })
 	s.tasks.Go(func() { s.runHistoryRecords(ctx) })
 	s.tasks.Go(func() { s.runReceiver(ctx) })
+	s.tasks.Go(func() { s.runDeletionPasses(ctx) })
 	s.tasks.Go(func() { s.runAudits(ctx, false) })
 	s.tasks.Go(func() { s.runAudits(ctx, true) })
 	for {
-		err := group.runAsMember(ctx, func(member string, checkLease func() error) error {
-			s.logger.Info("backup service is running", "lease", member, "retention", s.retention, "address", s.receiver.listener.Addr())
-			return s.runRounds(ctx, group, member, checkLease)
-		})
+		// With a wrong clock the service holds no lease and is not announced, so the others take its share.
+		s.schedule.startRound()
+		_, err := s.copier.confirmTime(ctx)
+		if err == nil {
+			err = group.runAsMember(ctx, func(member string, checkLease func() error) error {
+				s.logger.Info("backup service is running", "lease", member, "retention", s.retention, "address", s.receiver.listener.Addr())
+				return s.runRounds(ctx, group, member, checkLease)
+			})
+		}
 		if errors.Is(err, wire.StatusDenied) || errors.Is(err, wire.ErrInvalidName) {
 			return fmt.Errorf("the service needs a lease on a name that starts with --prefix: %w", err)
 		}
@@ -104,6 +110,11 @@ func (s *Service) runRounds(ctx context.Context, group serviceGroup, member stri
 		targets, states, err := s.copier.listTargets(ctx)
 		if err := checkLease(); errors.Is(err, quorum.ErrFailed) {
 			return err
+		}
+		if err == nil {
+			if _, err = s.copier.confirmTime(ctx); errors.Is(err, ErrWrongClock) {
+				return err
+			}
 		}
 		endTime := time.Now().Add(max(minRoundInterval, time.Duration(len(states))*roundIntervalPerDatabase))
 		if s.finishRound(ctx, err); err == nil {
@@ -198,6 +209,19 @@ func (s *Service) startPass(ctx, roundCtx context.Context, entry *scheduleEntry,
 			s.logger.Warn(archive.DescribeLoss(result.LossTime), "source", catalog.ParseLockName(result.Name))
 		}
 	})
+}
+
+// runDeletionPasses records the reported deletions of snapshots with their own times, which a round would not know.
+func (s *Service) runDeletionPasses(ctx context.Context) {
+	for {
+		select {
+		case deleted := <-s.collector.deletions:
+			deleted.history, deleted.logs = s.copier.Catalog.GetHistory(), deleted.series.NewLogReader()
+			s.reportFailure(ctx, "backup of the deletion of a snapshot has failed", s.copier.runPass(ctx, deleted).Err)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // reportFailure does nothing if err is nil or ctx has ended.

@@ -110,7 +110,9 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		isRevoked := transport.NewRevocationCheck(c.responder)
 		c.replyInBackground(func() (wire.Message, error) { return n.addBackupService(peer, isRevoked, request, c.startUptime) })
 	case *wire.ListBackupServices:
-		c.queueReply(n.backupServices.ListServices(peer, c.startUptime), nil)
+		list := n.backupServices.ListServices(peer, c.startUptime)
+		list.Time = time.Now().UnixMicro()
+		c.queueReply(list, nil)
 	case *wire.GetLatencies:
 		c.queueReply(new(n.getLatencies()), nil)
 	case *wire.GetMap:

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +56,8 @@ type objectRequest struct {
 // objectServer is a bucket in memory with two gateways, of which one injects faults.
 type objectServer struct {
 	faultyURL, intactURL string
+	// clockOffset is added to the Date of each reply.
+	clockOffset atomic.Int64
 
 	mutex   sync.Mutex
 	objects map[string][]byte
@@ -139,6 +142,7 @@ func (s *objectServer) serveRequest(writer http.ResponseWriter, received *http.R
 		panic(http.ErrAbortHandler)
 	}
 	maps.Copy(writer.Header(), reply.Header())
+	writer.Header().Set("Date", time.Now().Add(time.Duration(s.clockOffset.Load())).UTC().Format(http.TimeFormat))
 	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
 	if writer.WriteHeader(reply.Code); isDownload && selected == cutBody {
 		content = content[:len(content)/2]

@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -267,4 +269,38 @@ func TestLogHasEveryCommit(t *testing.T) {
 	expectGap("a large transaction leaves a gap in the backup", insertRows(5000), func() { require.NoError(t, running.Process.Signal(syscall.SIGCONT)) })
 	running.stop()
 	expectGap("a process that exits during a restart of the backup service leaves a gap", insertRows(1), func() { s.startService() })
+}
+
+func TestOwnerResendsWhatAKilledServiceHasNotStored(t *testing.T) {
+	t.Parallel()
+	s := startFaultySite(t)
+	s.executeAndClose("orders", createTable)
+	running := s.startService()
+	running.waitUntilCurrent()
+	s.waitForAnnouncements()
+	// The bucket takes no log from the first service, and no point from its successor.
+	refuseWrites := func(keyPart string) {
+		s.server.setFaults(func(request objectRequest) fault {
+			if request.Method == http.MethodPut && strings.Contains(request.key, keyPart) {
+				return plainNotFound
+			}
+			return noFault
+		})
+	}
+	refuseWrites("production/")
+	s.StartClient(harness.Driver, "orders").MustExecute(insertRows(1))
+	// They are the barrier and the commit.
+	running.waitForMetric("log_records", func(count float64) bool { return count >= 2 })
+	require.NoError(t, running.Process.Kill())
+	_, _ = running.Process.Wait()
+	refuseWrites("/series/")
+	s.startService()
+	expected, path := s.hashDatabase("orders"), filepath.Join(t.TempDir(), "restored.db")
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, err := s.tryBackup(s.server.intactURL, "restore", "orders", "--output", path, "--overwrite")
+		if err == nil && hashFile(t, path) != expected {
+			return errors.New("the backup lacks the commit")
+		}
+		return err
+	})
 }

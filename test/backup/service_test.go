@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -20,6 +21,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -196,4 +200,38 @@ func TestPointsBesideCommitsAndFaultsAreExactStates(t *testing.T) {
 	slices.Sort(versions)
 	require.GreaterOrEqual(t, len(slices.Compact(versions)), 3, "too few commits")
 	s.runBackup("verify")
+}
+
+func TestServiceRecordsTheDeletionOfASnapshotWithoutAListing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	proxies, configPath := s.StartMessageProxies()
+	s.startService("--config", configPath).waitUntilCurrent()
+	s.waitForAnnouncements()
+	for _, proxy := range proxies {
+		proxy.Hold(func(request wire.Message) bool {
+			_, isListing := request.(*wire.ListLocks)
+			return isListing
+		})
+	}
+	// Unlike the command, this process outlasts the delivery of its report.
+	configuration, err := config.LoadClient(s.AdminConfigPath)
+	require.NoError(t, err)
+	databases, err := catalog.Connect(configuration)
+	require.NoError(t, err)
+	defer databases.Close()
+	require.NoError(t, databases.DeleteSnapshot(t.Context(), "orders", "nightly"))
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if !slices.ContainsFunc(s.runBackup("list"), func(listed result) bool { return listed.Label == "nightly" && listed.Deleted }) {
+			return errors.New("the backup has not recorded the deletion")
+		}
+		return nil
+	})
+	s.executeAndClose("orders", insertRows(1))
+	s.waitUntilRestorable()
+	s.MustRunPicket("db", "delete", "orders")
+	s.runBackup("create")
+	s.expectStatuses(s.runBackup("restore", "orders"), "orders restored")
 }

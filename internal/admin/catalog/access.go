@@ -48,6 +48,11 @@ func (c *Catalog) AnnounceBackup(ctx context.Context, describeService func(nodeA
 	return c.client.AnnounceBackup(ctx, describeService)
 }
 
+// FetchNodeTimes is quorum.Client.FetchNodeTimes.
+func (c *Catalog) FetchNodeTimes(ctx context.Context) ([]time.Time, error) {
+	return c.client.FetchNodeTimes(ctx)
+}
+
 // RunWithLease holds the lease of name, without creating a database, for the duration of action. The argument
 // of action fails while the lease is not valid. It wraps quorum.ErrLocked at once if name has an owner.
 func (c *Catalog) RunWithLease(ctx context.Context, name string, action func(checkLease func() error) error) error {

@@ -66,7 +66,12 @@ func (c *Catalog) DeleteSnapshot(ctx context.Context, name, label string) error 
 	if err := cmp.Or(wire.ValidateName(name), wire.ValidateLabel(label)); err != nil {
 		return err
 	}
-	return snapshot.explainNotFound(c.deleteName(ctx, snapshot.GetLockName(), func(func() error) error { return nil }))
+	err := c.deleteName(ctx, snapshot.GetLockName(), func(func() error) error { return nil })
+	if err == nil {
+		// DeleteDatabase reports none, because the last state of a database has the snapshots that are deleted with it.
+		c.client.ReportSnapshotDeletion(ctx, snapshot.GetLockName())
+	}
+	return snapshot.explainNotFound(err)
 }
 
 // DeleteDatabase deletes a database and frees its space. It also frees the space of an interrupted delete

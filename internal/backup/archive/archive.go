@@ -159,3 +159,8 @@ func (a *Archive) ComputeID() (string, error) {
 
 // CheckDescriptor fails if the archive has been removed or replaced since it was opened.
 func (a *Archive) CheckDescriptor(ctx context.Context) error { return a.objects.CheckDescriptor(ctx) }
+
+// FetchStorageTime is bucket.Bucket.FetchTime.
+func (a *Archive) FetchStorageTime(ctx context.Context) (time.Time, error) {
+	return a.objects.FetchTime(ctx)
+}

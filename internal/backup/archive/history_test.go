@@ -74,3 +74,21 @@ func TestOverwrittenBlocksOfAnIdleDatabaseExpire(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletionHasItsReportedTimeUnlessThePointIsLater(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{-time.Second, time.Second} {
+		runLogTest(t, nil, func(f *logFixture) {
+			writer := f.openWriter()
+			writer.DeletionTime = time.Now().Add(offset)
+			time.Sleep(time.Minute)
+			_, err := writer.AddDeletion(f.Context(), wire.LockState{Last: wire.Position{LSN: f.database.position.LSN + 1}}, f.database.GetHistory())
+			require.NoError(f, err)
+			expected := time.Now()
+			if offset > 0 {
+				expected = writer.DeletionTime
+			}
+			require.Equal(f, expected.UnixMicro(), f.listPoints()[1].Time.UnixMicro())
+		})
+	}
+}

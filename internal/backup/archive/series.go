@@ -24,8 +24,8 @@ const (
 	deletedSize     = "deleted"
 	// orderCheckCount is the number of names whose order findNewestSequence checks.
 	orderCheckCount = 16
-	// maxClockSkew is the difference between the clocks of two machines that still counts as synchronized.
-	maxClockSkew = time.Minute
+	// MaxClockSkew is the difference between the clocks of two machines that still counts as synchronized.
+	MaxClockSkew = time.Minute
 )
 
 // ErrNoPoint reports that a series has no state for the requested time.
@@ -210,7 +210,7 @@ func (s Series) countStatesUntil(ctx context.Context, points []Point, limit time
 	count := countPointsUntil(points, limit)
 	// Times ascend, so a point with a time in the future delays those of all later ones by a microsecond each.
 	for index := max(count, 1); index < len(points); index++ {
-		if point := points[index]; !point.IsDeleted && time.Until(point.Time) > maxClockSkew && point.Time.Sub(points[index-1].Time) == time.Microsecond {
+		if point := points[index]; !point.IsDeleted && time.Until(point.Time) > MaxClockSkew && point.Time.Sub(points[index-1].Time) == time.Microsecond {
 			if manifest, err := s.ReadManifest(ctx, point); err != nil {
 				return 0, err
 			} else if manifest.scanTime <= limit.UnixMicro() {

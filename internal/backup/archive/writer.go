@@ -58,6 +58,8 @@ type Writer struct {
 	LogStartTime time.Time
 	// CreationTime is that of a snapshot, or zero.
 	CreationTime time.Time
+	// DeletionTime is zero, or a time by which the snapshot had been deleted.
+	DeletionTime time.Time
 	// LossTime is the result of Tip.FindLossTime for the added state. Unless it is zero, Newest is not current.
 	LossTime time.Time
 }
@@ -114,7 +116,12 @@ func (w *Writer) AddDeletion(ctx context.Context, state wire.LockState, history 
 	if err := cmp.Or(w.series.archive.CheckHistory(history), w.NewestIntact.checkDeletion(state, history)); err != nil {
 		return Upload{}, err
 	}
-	return Upload{Kind: "deleted"}, w.commitPoint(ctx, w.newManifest(w.NewestIntact.Name, wire.Position{}))
+	manifest := w.newManifest(w.NewestIntact.Name, wire.Position{})
+	// An earlier DeletionTime can be that of an earlier snapshot with the label.
+	if w.Newest != nil && w.DeletionTime.After(w.Newest.Time) && w.DeletionTime.Before(manifest.Time) {
+		manifest.Time = w.DeletionTime.UTC()
+	}
+	return Upload{Kind: "deleted"}, w.commitPoint(ctx, manifest)
 }
 
 // AddState adds the state of source, whose lock name is name. Unless forcesBase, it adds nothing

@@ -10,6 +10,7 @@ import (
 	"iter"
 	"net/url"
 	"strings"
+	"time"
 )
 
 const (
@@ -57,6 +58,8 @@ type Bucket interface {
 	CheckDescriptor(ctx context.Context) error
 	// CheckSupport wraps ErrUnsupported if the bucket overwrites objects or does not sort its listings. It may create objects in probeDirectory.
 	CheckSupport(ctx context.Context) error
+	// FetchTime returns an upper bound of the storage's clock at some moment of the call, or zero if it has no clock of its own.
+	FetchTime(ctx context.Context) (time.Time, error)
 	// IdentifyLocation returns different results for a backup and its copy. Two ways to reach one backup can differ too.
 	IdentifyLocation() (string, error)
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -64,6 +65,8 @@ func (b directoryBucket) CheckDescriptor(ctx context.Context) error {
 
 // CheckSupport has nothing to check: os.ReadDir sorts, and CreateObject fails on a file system without hard links.
 func (directoryBucket) CheckSupport(context.Context) error { return nil }
+
+func (directoryBucket) FetchTime(context.Context) (time.Time, error) { return time.Time{}, nil }
 
 func (b directoryBucket) IdentifyLocation() (string, error) {
 	var file unix.Statx_t

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -65,6 +66,22 @@ func (b s3Bucket) CheckDescriptor(ctx context.Context) error {
 	}
 	content, err := b.ReadObject(ctx, DescriptorKey)
 	return compareDescriptor(b.descriptor, content, err)
+}
+
+// FetchTime reads the Date header, which has whole seconds.
+func (b s3Bucket) FetchTime(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, operationTimeout)
+	defer cancel()
+	body, _, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.getFullKey(DescriptorKey), minio.GetObjectOptions{})
+	if err != nil {
+		return time.Time{}, compareDescriptor(nil, nil, translateError(err))
+	}
+	_, _ = io.Copy(io.Discard, io.LimitReader(body, MaxObjectSize)) // The connection can then be reused.
+	_ = body.Close()
+	if date, err := http.ParseTime(header.Get("Date")); err == nil {
+		return date.Add(time.Second), nil
+	}
+	return time.Time{}, nil
 }
 
 func (b s3Bucket) IdentifyLocation() (string, error) {

@@ -35,6 +35,11 @@ type destination struct {
 	isSending bool
 	// isSuspended says that no node lists the service, so that it gets no request.
 	isSuspended bool
+	// retained has the requests that the process with processID has acknowledged, and may not have stored.
+	retained  []retainedRequest
+	processID uint64
+	// requestTime is the start of the latest request.
+	requestTime time.Time
 }
 
 // acceptsName also keeps a database's content from a service whose certificate could not read it.
@@ -79,10 +84,11 @@ func (d *destination) returnBatches(batches []batch) {
 	d.batches = slices.Concat(batches, d.batches)
 }
 
-// removeBatches returns all but those of the request in flight. The caller must release them.
+// removeBatches returns all but those of the request in flight, also the retained ones. The caller must release them.
 func (d *destination) removeBatches() (batches []batch) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.requeueRetainedLocked()
 	batches, d.batches, d.size = d.batches, nil, 0
 	return batches
 }
@@ -99,45 +105,53 @@ func (d *destination) suspendSending() {
 func (d *destination) hasWork() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return len(d.batches) > 0 || d.isSending
+	return len(d.batches) > 0 || len(d.retained) > 0 || d.isSending
+}
+
+func (d *destination) isRequestDueLocked() bool {
+	return !d.isSuspended && (len(d.batches) > 0 || len(d.retained) > 0 && time.Since(d.requestTime) >= receiptInterval)
 }
 
 func (d *destination) startSending() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if len(d.batches) > 0 && !d.isSending && !d.isSuspended {
+	if !d.isSending && d.isRequestDueLocked() {
 		d.isSending = true
 		d.forwarder.startTask(d.runSender)
 	}
 }
 
-// takeBatches returns those of the next request.
-func (d *destination) takeBatches() (batches []batch) {
+// takeBatches returns those of the next request, or ends the sender.
+func (d *destination) takeBatches() (batches []batch, isDue bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.isSending = d.isRequestDueLocked(); !d.isSending {
+		return nil, false
+	}
 	count, size := 0, 0
-	for ; count < len(d.batches) && !d.isSuspended && (count == 0 || size+d.batches[count].size <= maxRequestSize); count++ {
+	for ; count < len(d.batches) && (count == 0 || size+d.batches[count].size <= maxRequestSize); count++ {
 		size += d.batches[count].size
 	}
 	batches = slices.Clone(d.batches[:count])
-	d.batches, d.size, d.isSending = slices.Delete(d.batches, 0, count), d.size-size, count > 0
-	return batches
+	d.batches, d.size, d.requestTime = slices.Delete(d.batches, 0, count), d.size-size, time.Now()
+	return batches, true
 }
 
 func (d *destination) runSender() {
 	client := d.forwarder.client
-	for batches := d.takeBatches(); len(batches) > 0; batches = d.takeBatches() {
-		request := &wire.ForwardRecords{Logs: make([]wire.ForwardedLog, len(batches))}
+	for batches, isDue := d.takeBatches(); isDue; batches, isDue = d.takeBatches() {
+		request := &wire.ForwardRecords{Logs: make([]wire.ForwardedLog, len(batches)), NeedsReceipt: true}
 		for index, sent := range batches {
 			request.Logs[index] = sent.ForwardedLog
 		}
 		startTime := time.Now()
-		err := d.sendRequest(request)
+		receipt, err := d.sendRequest(request)
 		// The failures before a pause say nothing about these records.
 		if err == nil || startTime.Sub(d.failureTime) > 2*retryTimeout {
 			d.failureTime = time.Time{}
 		}
 		if err == nil {
+			d.applyReceipt(receipt, batches)
 			releaseBatches(batches)
 			continue
 		}
@@ -154,7 +168,7 @@ func (d *destination) runSender() {
 	}
 }
 
-func (d *destination) sendRequest(request *wire.ForwardRecords) error {
+func (d *destination) sendRequest(request *wire.ForwardRecords) (receipt *wire.ForwardReceipt, err error) {
 	client := d.forwarder.client
 	d.mutex.Lock()
 	endpoint := transport.Endpoint{Address: d.address, ServerName: d.service.Identity}
@@ -167,6 +181,7 @@ func (d *destination) sendRequest(request *wire.ForwardRecords) error {
 	reply, err := transport.Call(client.GetContext(), client.Network, endpoint, transport.ClassBulk, request)
 	if d.clockOffset = 0; err == nil {
 		d.clockOffset, d.offsetTime = reply.Clock.Time-sendTime, sendTime
+		receipt, _ = reply.Body.(*wire.ForwardReceipt)
 	}
-	return err
+	return receipt, err
 }

@@ -217,6 +217,10 @@ func (f *Forwarder) dropExcessBatches() {
 			totalSize += d.getSize()
 		}
 		if totalSize <= maxQueuedSize {
+			// Retained batches get only the remaining memory.
+			for _, d := range f.destinations {
+				totalSize += d.trimRetained(maxQueuedSize - totalSize)
+			}
 			return
 		}
 		slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }).dropBatches()

@@ -28,6 +28,8 @@ type fakeNetwork struct {
 	pausedAddress, restartedAddress string
 	// lsns is indexed by the address of the service, a space, and the name.
 	lsns map[string][]uint64
+	// receipt is nil for services of release 0.3.0.
+	receipt *wire.ForwardReceipt
 }
 
 func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
@@ -44,6 +46,9 @@ func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass
 	case *wire.ListBackupServices:
 		reply.Body, delay = &wire.BackupServiceList{Services: services}, n.listDelay
 	case *wire.ForwardRecords:
+		if n.receipt != nil && request.NeedsReceipt {
+			reply.Body = n.receipt
+		}
 		for _, log := range request.Logs {
 			for _, record := range log.Records {
 				n.lsns[endpoint.Address+" "+log.Name] = append(n.lsns[endpoint.Address+" "+log.Name], record.LSN)
@@ -229,5 +234,49 @@ func TestServiceWithoutAnIdentityGetsNoRecord(t *testing.T) {
 		addRecord(queue, 2, 10)
 		advanceClock(time.Hour)
 		require.Equal(t, []uint64{1}, network.lsns["first orders"])
+	})
+}
+
+func (n *fakeNetwork) setReceipt(processID, storedBundleNumber uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.receipt = &wire.ForwardReceipt{ProcessID: processID, BundleNumber: 1, StoredBundleNumber: storedBundleNumber}
+}
+
+func TestUnstoredRecordsOutlastTheKillOfAService(t *testing.T) {
+	for _, member := range []string{"0", "1"} {
+		t.Run(member, func(t *testing.T) {
+			runTest(t, []wire.BackupService{newService("g", "0", "killed")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+				queue := f.NewQueue("orders")
+				network.setReceipt(1, 0)
+				addRecord(queue, 1, 10)
+				advanceClock(2 * wire.AnnouncementLifetime)
+				require.Zero(t, queue.unsentCount.Load(), "a close must not wait for the bucket")
+				network.setServices(newService("g", member, "successor"))
+				network.setReceipt(2, 0)
+				advanceClock(2 * wire.AnnouncementLifetime)
+				network.setReceipt(2, 1)
+				advanceClock(2 * receiptInterval)
+				require.Equal(t, []uint64{1}, slices.Compact(network.lsns["successor orders"]))
+				network.requestCount = 0
+				advanceClock(time.Hour)
+				require.Zero(t, network.requestCount)
+			})
+		})
+	}
+}
+
+func TestRetainedRecordsCostBoundedMemory(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		const recordCount = 2 * maxQueuedSize / maxRequestSize
+		queue := f.NewQueue("orders")
+		network.setReceipt(1, 0)
+		for lsn := range uint64(recordCount) {
+			addRecord(queue, lsn, maxRequestSize)
+			synctest.Wait()
+		}
+		advanceClock(wire.ForwardInterval)
+		require.LessOrEqual(t, f.destinations[0].trimRetained(2*maxQueuedSize), maxQueuedSize)
+		require.Len(t, network.lsns["first orders"], recordCount)
 	})
 }

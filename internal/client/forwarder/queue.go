@@ -47,10 +47,20 @@ func (f *Forwarder) NewQueue(name string) *Queue {
 
 // AddRecord copies a committed record, or drops it. It never waits for a service. isLate is wire.TimedRecord.IsLate.
 func (q *Queue) AddRecord(record *wire.Record, isLate bool) {
-	f := q.forwarder
-	if !f.isEnabled() || !record.IsSelfContained() {
-		return
+	if q.forwarder.isEnabled() && record.IsSelfContained() {
+		q.appendRecord(record, isLate)
 	}
+}
+
+// AddDeletion reports that of a snapshot. The queue must get no record.
+func (q *Queue) AddDeletion() {
+	if q.forwarder.isEnabled() {
+		q.appendRecord(&wire.Record{}, false)
+	}
+}
+
+func (q *Queue) appendRecord(record *wire.Record, isLate bool) {
+	f := q.forwarder
 	timed := wire.TimedRecord{Record: *record, Time: f.client.Clock().Microseconds(), IsLate: isLate}
 	size := timed.EstimateSize()
 	if queuedSize := f.queuedSize.Add(int64(size)); queuedSize > maxQueuedSize {

@@ -37,6 +37,9 @@ func NewStreams(client *cluster.Client) *Streams {
 // GetSelector returns the selector that the lease manager must update.
 func (s *Streams) GetSelector() lease.GroupSelector { return &s.selector }
 
+// GetForwarder returns the forwarder of all writers.
+func (s *Streams) GetForwarder() *forwarder.Forwarder { return s.forwarder }
+
 // GetRecordCount returns the number of records in all frames so far.
 func (s *Streams) GetRecordCount() int64 { return s.selector.recordCount.Load() }
 

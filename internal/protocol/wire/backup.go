@@ -1,11 +1,13 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 const (
@@ -57,10 +59,18 @@ func (*ListBackupServices) CodeFields(*codec.Codec) {}
 func (*ListBackupServices) GetType() Type { return 181 }
 
 // BackupServiceList answers ListBackupServices.
-type BackupServiceList struct{ Services []BackupService }
+type BackupServiceList struct {
+	Services []BackupService
+	// Time is the node's system clock in microseconds since the Unix epoch, or 0. The backup compares its own with it.
+	Time int64
+}
 
 // CodeFields implements codec.Value.
-func (l *BackupServiceList) CodeFields(c *codec.Codec) { codec.CodeValues(c, &l.Services) }
+func (l *BackupServiceList) CodeFields(c *codec.Codec) {
+	if codec.CodeValues(c, &l.Services); c.HasVersion(version5) {
+		codec.CodeInteger(c, &l.Time)
+	}
+}
 
 // GetType implements Message.
 func (*BackupServiceList) GetType() Type { return 182 }
@@ -93,7 +103,7 @@ func (r *Record) IsSelfContained() bool {
 	return r.Exists && (kind == RecordDeltas || kind == RecordEmpty)
 }
 
-// ForwardedLog has records of one database, for which IsSelfContained holds.
+// ForwardedLog has records of one database, for which IsSelfContained holds, or else reports the deletion of a snapshot.
 type ForwardedLog struct {
 	Name string
 	// TimelineID is that of the owner's history at the first record.
@@ -108,7 +118,12 @@ func (l *ForwardedLog) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &l.Records)
 }
 
-// ForwardRecords gives committed records to a backup service. The reply has no body, and its Clock.Time counts from the Unix epoch.
+// IsDeletion reports whether l says that its snapshot has been deleted by the time of its only record.
+func (l ForwardedLog) IsDeletion() bool {
+	return len(l.Records) == 1 && !l.Records[0].Exists && placement.GetDatabaseName(l.Name) != l.Name
+}
+
+// ForwardRecords gives committed records to a backup service. The reply's Clock.Time counts from the Unix epoch.
 type ForwardRecords struct {
 	// SendTime, like the times of the records, is in microseconds on the sender's clock, which has any origin.
 	SendTime int64
@@ -116,19 +131,49 @@ type ForwardRecords struct {
 	// It keeps the times of the records accurate if the service is slow to read the request.
 	MaxServiceTime int64
 	Logs           []ForwardedLog
+	// NeedsReceipt asks for a ForwardReceipt. Otherwise, and from release 0.3.0, the reply has no body.
+	NeedsReceipt bool
 }
 
 // CodeFields implements codec.Value.
 func (r *ForwardRecords) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.SendTime)
 	codec.CodeInteger(c, &r.MaxServiceTime)
-	codec.CodeValues(c, &r.Logs)
+	switch {
+	case c.HasVersion(version5):
+		codec.CodeValues(c, &r.Logs)
+		codec.CodeBool(c, &r.NeedsReceipt)
+	case c.IsDecoding():
+		codec.CodeValues(c, &r.Logs)
+	default:
+		// A service of release 0.3.0 would refuse the whole request.
+		codec.CodeValues(c, new(slices.DeleteFunc(slices.Clone(r.Logs), ForwardedLog.IsDeletion)))
+	}
 }
 
 // GetType implements Message.
 func (*ForwardRecords) GetType() Type { return 183 }
 
+// ForwardReceipt says which of the records that a service has acknowledged are in the bucket.
+type ForwardReceipt struct {
+	// ProcessID is random. The bundle numbers ascend within one process.
+	ProcessID uint64
+	// The records of the request are stored once a StoredBundleNumber has reached BundleNumber.
+	BundleNumber, StoredBundleNumber uint64
+}
+
+// CodeFields implements codec.Value.
+func (r *ForwardReceipt) CodeFields(c *codec.Codec) {
+	codec.CodeFixed64(c, &r.ProcessID)
+	codec.CodeInteger(c, &r.BundleNumber)
+	codec.CodeInteger(c, &r.StoredBundleNumber)
+}
+
+// GetType implements Message.
+func (*ForwardReceipt) GetType() Type { return 184 }
+
 func init() {
+	registerMessage[ForwardReceipt]()
 	registerMessage[AnnounceBackup]()
 	registerMessage[ListBackupServices]()
 	registerMessage[BackupServiceList]()

@@ -1,0 +1,63 @@
+package backup
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// The other clocks are a day behind, which a process cannot tell from its own being ahead.
+const (
+	clockOffset       = -24 * time.Hour
+	wrongClockMessage = "the clock of this machine is wrong"
+)
+
+func TestClockThatTheStorageContradictsExpiresNothing(t *testing.T) {
+	t.Parallel()
+	s := startFaultySite(t)
+	for _, statement := range []string{createTable, insertRows(1)} {
+		s.executeAndClose("orders", statement)
+		_, err := s.tryBackup(s.server.intactURL, "create")
+		require.NoError(t, err)
+	}
+	keys := s.server.listKeys("")
+	s.server.clockOffset.Store(int64(clockOffset))
+	_, err := s.tryBackup(s.server.intactURL, "prune", "--retain", "0s", "--config", os.DevNull)
+	require.ErrorContains(t, err, wrongClockMessage)
+	require.Equal(t, keys, s.server.listKeys(""))
+	_, err = s.tryBackup(s.server.intactURL, "create")
+	require.NoError(t, err, "the nodes confirm the clock")
+}
+
+func TestClockThatTheNodesContradictAddsAndExpiresNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	for _, statement := range []string{createTable, insertRows(1)} {
+		s.runBackup("create")
+		s.executeAndClose("orders", statement)
+	}
+	proxies, configPath := s.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.ObserveReplies(func(wire.Message) func(*wire.Reply) {
+			return func(reply *wire.Reply) {
+				if list, isList := reply.Body.(*wire.BackupServiceList); isList {
+					list.Time += clockOffset.Microseconds()
+				}
+			}
+		})
+	}
+	objects := s.listObjects()
+	s.expectError(wrongClockMessage, "create", "--config", configPath)
+	running := s.startService("--retain", "0s", "--config", configPath)
+	running.waitForMetric("failures", func(count float64) bool { return count >= 2 })
+	require.Zero(t, running.fetchMetric("healthy"))
+	require.Equal(t, objects, s.listObjects())
+	s.runBackup("create")
+	objects = s.listObjects()
+	s.expectError(wrongClockMessage, "prune", "--retain", "0s", "--config", configPath)
+	require.Equal(t, objects, s.listObjects())
+}
