@@ -275,6 +275,29 @@ func TestRestoreOmitsNoSnapshotSilently(t *testing.T) {
 	s.expectError("other content", "restore", "--all", creationFlag, "--overwrite")
 }
 
+func TestLabelWithOtherContentPreventsNoOtherRestore(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	for _, label := range []string{"nightly", "weekly"} {
+		s.MustRunPicket("snapshot", "create", "orders", label)
+	}
+	s.runBackup("create")
+	expected := s.hashDatabase("orders")
+	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
+	s.executeAndClose("orders", createTable, insertRows(1))
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	otherHash := s.hashDatabase("orders")
+
+	s.expectError("other content", "restore", "--all", "--overwrite")
+	require.Equal(t, expected, s.hashDatabase("orders"))
+	require.Equal(t, expected, s.hashDatabase("orders", "--snapshot", "weekly"))
+	s.expectStatuses(s.runBackup("restore", "orders", "--overwrite"), "orders restored", "orders@nightly skipped", "orders@weekly skipped")
+	require.Equal(t, otherHash, s.hashDatabase("orders", "--snapshot", "nightly"))
+	s.runBackup("restore", "orders", "--snapshot", "nightly", "--to", "copy")
+	require.Equal(t, expected, s.hashDatabase("copy"))
+}
+
 func TestRestoreToATimeOfErasedDatabasesFails(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)

@@ -60,6 +60,8 @@ type intervalFinder struct {
 	intervals []Interval
 	// mark is the end of the last run that followRuns has passed, or else its start.
 	mark Mark
+	// maxTime is the latest time of the runs that followRuns has passed.
+	maxTime int64
 	// err is the first failure of hasMark.
 	err error
 }
@@ -102,7 +104,7 @@ func (f *intervalFinder) followRuns(ctx context.Context, start, next *Manifest) 
 		if f.extendInterval(lastTime, run.databaseSize); next.Position.Exists && f.hasMark(ctx, run, nextMark) {
 			return true
 		}
-		mark = run.last
+		mark, f.maxTime = run.last, max(f.maxTime, run.lastTime)
 	}
 	return true
 }

@@ -44,10 +44,23 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 		return err
 	}
 	// A prune deletes a point before the log that follows it.
+	lossErr := s.checkNextRecord(ctx)
 	if _, err := s.series.ReadManifest(ctx, Point{sequence: s.manifest.sequence}); err != nil {
 		return fmt.Errorf("the restore point may have expired meanwhile: %w", err)
 	}
-	return nil
+	return lossErr
+}
+
+// checkNextRecord fails if the bucket has lost the record after s.Position, unless the time limit excludes that.
+func (s *State) checkNextRecord(ctx context.Context) error {
+	if s.maxTime <= s.Time.UnixMicro() {
+		return nil
+	}
+	err := s.logs.checkLogEnd(ctx, s.series, s.Position.LSN, s.Position.LSN+1, s.logEnd)
+	if errors.Is(err, ErrDamaged) {
+		return fmt.Errorf("%w; set --at to at most %s", err, FormatTime(s.Time))
+	}
+	return err
 }
 
 // checkDamagedObjects fails if one of them may have the record after s.Position.

@@ -23,6 +23,8 @@ type Tip struct {
 	state State
 	// timelineID is that of the last record, or else of the point.
 	timelineID uint64
+	// logEnd is zero if state follows a fork.
+	logEnd logEnd
 	// forkTime is the result of findForkTime.
 	forkTime time.Time
 	// unreadableTime is zero, or the end of the log objects that may continue state, and that the storage cannot read.
@@ -33,15 +35,18 @@ type Tip struct {
 	observedPositions []placement.HistoryPosition
 }
 
-// FindTip returns nil if the series has no intact state, or if position, which the cluster has listed, is unknown and the timeline is unchanged.
+// FindTip returns nil if the series has no intact state, or if the cluster has listed no database at position and the timeline is unchanged.
 // It precedes the scan of the database. A position that equals that of the newest point excludes no loss, because the log can continue after it.
 func (w *Writer) FindTip(ctx context.Context, logs *LogReader, position wire.Position, history *placement.History) (*Tip, error) {
 	newest := w.Newest
-	if newest == nil || !newest.Position.Exists || history.GetPosition().TimelineID == newest.history.TimelineID && position.LSN == 0 {
+	if newest == nil || !newest.Position.Exists || history.GetPosition().TimelineID == newest.history.TimelineID && !position.Exists {
 		return nil, nil //nolint:nilnil // No tip is a valid result.
 	}
 	tip, err := logs.findTip(ctx, w.series, newest, math.MaxInt64)
-	if err == nil && (tip.hasPayload || !tip.unreadableTime.IsZero()) {
+	if err != nil {
+		return nil, err
+	}
+	if w.logEnd = tip.logEnd; tip.hasPayload || !tip.unreadableTime.IsZero() {
 		tip.observedPositions, err = logs.getObservations(ctx, newest.scanTime)
 	}
 	return tip, err
@@ -70,6 +75,9 @@ func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endT
 		start.Position.LSN, start.Position.Checksum = mark.LSN, mark.Checksum
 		finder := s.followToEnd(ctx, &start, entries)
 		tip.state.Position.LSN, tip.state.Position.Checksum, tip.state.Time, tip.forkTime = finder.mark.LSN, finder.mark.Checksum, finder.getEndTime(), findForkTime(entries)
+		if mark == GetMark(point.Position) {
+			tip.logEnd = logEnd{finder.mark.LSN, finder.maxTime}
+		}
 		if index := slices.IndexFunc(entries, func(entry runEntry) bool { return entry.last == finder.mark }); index >= 0 {
 			tip.timelineID = entries[index].timelineID
 		}

@@ -39,6 +39,8 @@ type Manifest struct {
 	creationTime int64
 	// lossTime is Writer.LossTime, likewise.
 	lossTime int64
+	// predecessorLogEnd is what the writer has found in the bucket.
+	predecessorLogEnd logEnd
 
 	// sequence is that of the point. Only the key stores it.
 	sequence uint64
@@ -60,6 +62,8 @@ func (m *Manifest) CodeFields(c *codec.Codec) {
 		codec.CodeFixed64(c, &m.checksumSeed)
 		codec.CodeInteger(c, &m.creationTime)
 		codec.CodeInteger(c, &m.lossTime)
+		codec.CodeInteger(c, &m.predecessorLogEnd.lsn)
+		codec.CodeInteger(c, &m.predecessorLogEnd.time)
 	})
 	if m.Position.Size > placement.MaxDatabaseSize || len(m.layers) > maxLayerCount || countBlocks(m.layers) != placement.CountBlocks(m.Position.Size) {
 		c.Reject("manifest of %d bytes has %d layers with %d blocks", m.Position.Size, len(m.layers), countBlocks(m.layers))

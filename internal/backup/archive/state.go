@@ -25,6 +25,7 @@ type State struct {
 	logs     *LogReader
 	manifest *Manifest
 	maxTime  int64
+	logEnd   logEnd
 }
 
 // FindState returns the last state of s at or before limit, or the newest one if limit is nil. It wraps ErrNoPoint if there never was such a state.
@@ -38,7 +39,12 @@ func (r *LogReader) FindState(ctx context.Context, s Series, limit *time.Time) (
 		series: s, logs: r, manifest: manifest, maxTime: math.MaxInt64,
 	}
 	if limit != nil {
-		state.maxTime = limit.UnixMicro()
+		// The successor may be missing or damaged, because the restore does not need it.
+		successor, err := s.ReadManifest(ctx, Point{sequence: manifest.sequence + 1})
+		if ignoreDamage(err) != nil {
+			return nil, err
+		}
+		state.maxTime, state.logEnd = limit.UnixMicro(), manifest.getLogEnd(successor)
 	}
 	return state, nil
 }

@@ -61,6 +61,10 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 		// A repeated request can create the marker of a segment that has expired.
 		return !segment.hasContent && (len(manifests) == 0 || manifests[0].supersedesRecords(segment.tag, segment.lastTime))
 	})
+	if result.Problems = append(result.Problems, problems...); err != nil {
+		return result, err
+	}
+	problems, err = s.verifyLogEnds(ctx, manifests)
 	result.Problems = append(result.Problems, problems...)
 	return result, err
 }

@@ -62,6 +62,8 @@ type Writer struct {
 	DeletionTime time.Time
 	// LossTime is the result of Tip.FindLossTime for the added state. Unless it is zero, Newest is not current.
 	LossTime time.Time
+	// logEnd is that of Newest, once FindTip has found it.
+	logEnd logEnd
 }
 
 // Upload describes the result of a Writer.
@@ -208,7 +210,7 @@ func (w *Writer) newManifest(name string, position wire.Position) *Manifest {
 	pointTime := time.UnixMicro(microseconds).UTC()
 	manifest := &Manifest{Name: name, Time: pointTime, firstTime: pointTime, Position: position, hasPredecessor: w.newestSequence != 0}
 	if w.Newest != nil && w.Newest.Position.Exists {
-		manifest.predecessorID = w.Newest.getID(w.newestSequence)
+		manifest.predecessorID, manifest.predecessorLogEnd = w.Newest.getID(w.newestSequence), w.logEnd
 	}
 	if w.NewestIntact != nil && w.NewestIntact.Position.Exists {
 		manifest.firstTime = w.NewestIntact.firstTime

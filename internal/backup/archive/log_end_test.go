@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/knownbug"
+)
+
+func (f *logFixture) loseLogObject(key string) {
+	for _, suffix := range []string{"", markerSuffix} {
+		require.NoError(f, os.Remove(filepath.Join(f.directory, key+suffix)))
+	}
+}
+
+func TestLogObjectThatIsLostWithItsMarkerIsDamage(t *testing.T) {
+	t.Parallel()
+	for index, directory := range []string{logDirectory, seriesDirectory} {
+		runLogTest(t, nil, func(f *logFixture) {
+			start := time.Now().Unix()
+			for range 2 {
+				if f.storeBundle(f.commitRecords(2)); directory == seriesDirectory {
+					require.NoError(f, f.tryRegroup(f.series))
+				}
+			}
+			f.commitRecords(2)
+			require.Zero(f, f.findConfirmedLossTime(f.series))
+			f.expectRestore(start+6, start+4)
+			verification, err := f.series.Verify(f.Context())
+			require.NoError(f, err)
+			require.Empty(f, verification.Problems, "a gap is no damage")
+
+			if directory == seriesDirectory {
+				directory = f.series.getKey(logDirectory, "")
+			}
+			f.loseLogObject(f.listLogKeys(directory)[index])
+			lastIntactTime := start + 2*int64(index)
+			f.expectRestore(lastIntactTime, lastIntactTime)
+			_, err = f.tryRestore(f.series, lastIntactTime+1)
+			require.ErrorIs(f, err, ErrDamaged)
+			verification, err = f.series.Verify(f.Context())
+			require.NoError(f, err)
+			require.Len(f, verification.Problems, 1)
+		})
+	}
+}
+
+// The bucket is then exactly what it was before that object.
+func TestKnownBugLostEndOfTheNewestLogLooksLikeAGap(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		f.storeBundle(f.commitRecords(2))
+		f.loseLogObject(f.listLogKeys(logDirectory)[0])
+		var violation error
+		if _, err := f.tryRestore(f.series, time.Now().Unix()); err == nil {
+			violation = errors.New("the restore has succeeded without the last commits")
+		}
+		knownbug.ExpectFailure(f, "a lost log object looks like a gap", violation)
+	})
+}
