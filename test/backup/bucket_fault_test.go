@@ -178,6 +178,41 @@ func TestRepeatedMarkerAndUnreadableBundleBlockNoRestore(t *testing.T) {
 	require.Empty(t, s.server.listKeys("production/log/"))
 }
 
+func TestWriterDeletesItsManifestOnlyFromAnotherBackup(t *testing.T) {
+	t.Parallel()
+	s := startFaultySite(t)
+	s.executeAndClose("orders", createTable)
+	s.mustRunBackup("create")
+	other := faultySite{new(*s.site), s.server}
+	other.url = "s3://backups/other"
+	other.mustRunBackup("create")
+	// createWithFault injects it into the reads of the descriptor that follow the write of a manifest.
+	createWithFault := func(injectFault func() fault) (manifestKey string) {
+		var writtenKey atomic.Pointer[string]
+		s.server.setFaults(func(request objectRequest) fault {
+			if request.Method == http.MethodPut && strings.Contains(request.key, "/points/") {
+				writtenKey.Store(&request.key)
+			} else if writtenKey.Load() != nil && strings.HasSuffix(request.key, bucket.DescriptorKey) {
+				return injectFault()
+			}
+			return noFault
+		})
+		s.executeAndClose("orders", insertRows(1))
+		_, err := s.tryBackup(s.server.faultyURL, "create")
+		require.ErrorContains(t, err, bucket.ErrReplaced.Error())
+		return *writtenKey.Load()
+	}
+	// A concurrent prune can already have deleted the earlier points.
+	require.NotEmpty(t, s.server.listKeys(createWithFault(func() fault { return flippedBit })))
+	require.NoError(t, s.checkRestore(s.server.intactURL))
+	require.Empty(t, s.server.listKeys(createWithFault(func() fault {
+		s.server.editObjects(func(objects map[string][]byte) {
+			objects["production/"+bucket.DescriptorKey] = objects["other/"+bucket.DescriptorKey]
+		})
+		return noFault
+	})))
+}
+
 func TestCreateAfterAnUndoAddsAPoint(t *testing.T) {
 	t.Parallel()
 	s := startFaultySite(t)

@@ -140,10 +140,21 @@ func (s objectStore) writeValue(ctx context.Context, key string, value codec.Val
 }
 
 func (s objectStore) writeObject(ctx context.Context, key string, object []byte) error {
-	if err := s.objects.CreateObject(ctx, key, object); err != nil {
+	err := s.objects.CreateObject(ctx, key, object)
+	if errors.Is(err, bucket.ErrMisplaced) && s.isReplaced(ctx) {
+		err = errors.Join(err, s.objects.DeleteObject(ctx, key))
+	}
+	if err != nil {
 		return fmt.Errorf("%w %s: %w", ErrWriteFailed, key, err)
 	}
 	return nil
+}
+
+// isReplaced requires the intact descriptor of another backup. A damaged download of its own
+// differs too, but other processes may already rely on the objects that s has stored.
+func (s objectStore) isReplaced(ctx context.Context) bool {
+	var stored descriptor
+	return objectStore{objects: s.objects}.readValue(ctx, descriptorKey, &stored) == nil && stored.salt != s.salt
 }
 
 // readValue wraps ErrDamaged unless it succeeds or the bucket fails.

@@ -31,6 +31,8 @@ var (
 	// ErrDetached and ErrReplaced report a location that does not have the descriptor of Bucket.BindDescriptor.
 	ErrDetached = errors.New("the backup has been removed or unmounted: its URL has no object " + DescriptorKey)
 	ErrReplaced = errors.New("another backup has replaced the one at the URL")
+	// ErrMisplaced follows ErrReplaced if CreateObject has stored its object, possibly in the other backup.
+	ErrMisplaced = errors.New("the object may be in that backup")
 	// ErrUnsupported reports a bucket without conditional writes or without sorted listings.
 	ErrUnsupported = errors.New("the bucket is not supported")
 )

@@ -99,7 +99,7 @@ func (b s3Bucket) CreateObject(ctx context.Context, key string, content []byte) 
 	}
 	err := b.CheckDescriptor(ctx)
 	if putErr == nil && errors.Is(err, ErrReplaced) {
-		err = errors.Join(err, b.DeleteObject(ctx, key))
+		return fmt.Errorf("%w, and %w", err, ErrMisplaced)
 	}
 	return cmp.Or(err, putErr)
 }
