@@ -116,3 +116,38 @@ func (s *Service) runAudits(ctx context.Context, readsContent bool) {
 		}
 	}
 }
+
+// listAbsenceClaims returns the entries without a database that are claimed to have no live state, by the ID of the series.
+func (s *schedule) listAbsenceClaims() (claims map[string]*scheduleEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	claims = map[string]*scheduleEntry{}
+	for _, entry := range s.entries {
+		if entry.name == "" && entry.hasSucceeded && !entry.isRunning && !entry.isForeign {
+			claims[entry.series.ID] = entry
+		}
+	}
+	return claims
+}
+
+func (s *schedule) requirePass(entry *scheduleEntry) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry.hasSucceeded = false
+}
+
+// runAbsenceAudits finds the points that other processes have added for a name that has existed only between two listings.
+func (s *Service) runAbsenceAudits(ctx context.Context) {
+	limited := s.copier.Archive.LimitReads(rate.NewLimiter(maxAuditRate, maxAuditBurst).WaitN)
+	for clock.Sleep(ctx, auditPause) == nil {
+		for id, entry := range s.schedule.listAbsenceClaims() {
+			if s.schedule.getRoundError() != nil {
+				break
+			}
+			writer, err := limited.GetSeriesByID(id).OpenWriter(ctx)
+			if s.reportFailure(ctx, "audit of the backup has failed", err); err == nil && writer.NewestIntact != nil && writer.NewestIntact.Position.Exists {
+				s.schedule.requirePass(entry)
+			}
+		}
+	}
+}

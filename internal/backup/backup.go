@@ -68,6 +68,8 @@ type PassResult struct {
 	Err error
 	// LossTime is zero, or the time of the last commit of the archive that the cluster may have lost.
 	LossTime time.Time
+	// isForeign says that the name of the series is outside the prefix or the certificate.
+	isForeign bool
 	// previousTime is the scan time of the newest point before the pass, or zero.
 	previousTime time.Time
 	// The archive has the content at position, with every commit from before stateTime, and none from after positionTime.
@@ -178,6 +180,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		}
 		return fmt.Errorf("%w; the cluster has no database of that series, so delete the objects in series/%s", writer.Damage, copied.series.ID)
 	} else if result.Name == "" {
+		result.isForeign = newest != nil && !c.isSelected(newest.Name)
 		return nil
 	}
 	if c.verifiesContent && copied.name != "" && hasState && !c.ForcesBase {
@@ -227,7 +230,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		result.Upload, err = c.recordDeletion(ctx, writer)
 	case isMissing, copied.name == "" && errors.Is(err, wire.StatusDenied):
 		// A name that the certificate does not allow is absent from the list too, but is not deleted.
-		result.Name, err = "", nil
+		result.Name, result.isForeign, err = "", !isMissing, nil
 	}
 	return err
 }

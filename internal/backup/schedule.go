@@ -64,6 +64,8 @@ type scheduleEntry struct {
 	passLogStartTime time.Time
 	isRunning        bool
 	hasSucceeded     bool
+	// isForeign is that of the latest successful pass.
+	isForeign bool
 	// failureCount is the number of passes since the latest that has succeeded.
 	failureCount int
 	// isWriteFailing says that the latest pass has failed in the bucket, for a reason that is not specific to the database.
@@ -171,6 +173,14 @@ func (s *schedule) findLog(entry *scheduleEntry) chain {
 	return s.chains.findChain(entry.name, archive.GetMark(entry.passPosition), entry.positionTime.Add(forwardTimeout))
 }
 
+// hasLiveState reports whether the service may have added a point to series, and no deletion since.
+func (s *schedule) hasLiveState(series archive.Series) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entry := s.entries[series.ID]
+	return entry != nil && (entry.isRunning || entry.passPosition.Exists)
+}
+
 func (s *schedule) listTargets() (targets []target) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -207,7 +217,7 @@ func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 	}
 	if result.Err == nil {
 		entry.hasSucceeded, entry.failureCount, entry.currentTime, entry.passPosition = true, 0, result.stateTime, result.position
-		entry.passHistory, entry.positionTime = result.history, result.positionTime
+		entry.passHistory, entry.positionTime, entry.isForeign = result.history, result.positionTime, result.isForeign
 		entry.auditFailureTime, entry.hasDamagedPoint = time.Time{}, false
 		s.chains.trimChains(result.Name, result.stateTime)
 		s.passCount++

@@ -145,3 +145,22 @@ func TestGapOfALargeDatabaseWaitsOnlyAsLongAsItsLastIncrement(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberKeepsADeletedDatabaseUntilItHasRecordedTheDeletion(t *testing.T) {
+	t.Parallel()
+	members := []string{"0", "1"}
+	deleted := target{history: &placement.History{}}
+	s, position := &schedule{chains: &chainTable{}}, buildRecords(wire.Position{}, 1, 1)[0].Position
+	countShares := func() (count int) {
+		for _, member := range members {
+			count += len(selectShare([]target{deleted}, members, member, s.hasLiveState))
+		}
+		return count
+	}
+	entry := updateOneTarget(s, position)[0]
+	s.startPass(entry)
+	s.finishPass(entry, PassResult{Name: testName, position: position})
+	require.Equal(t, len(members), countShares())
+	s.finishPass(entry, PassResult{Name: testName})
+	require.Equal(t, 1, countShares())
+}

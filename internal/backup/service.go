@@ -79,6 +79,7 @@ func (s *Service) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.runDeletionPasses(ctx) })
 	s.tasks.Go(func() { s.runAudits(ctx, false) })
 	s.tasks.Go(func() { s.runAudits(ctx, true) })
+	s.tasks.Go(func() { s.runAbsenceAudits(ctx) })
 	for {
 		// With a wrong clock the service holds no lease and is not announced, so the others take its share.
 		s.schedule.startRound()
@@ -127,7 +128,7 @@ func (s *Service) runRounds(ctx context.Context, group serviceGroup, member stri
 			s.databaseCount.Store(int64(len(targets)))
 			s.isFirstMember.Store(member == slices.Min(members))
 			previous = previous.setAbsenceTimes(targets, startTime)
-			s.startPasses(ctx, s.schedule.updateTargets(selectShare(targets, members, member), startTime), endTime)
+			s.startPasses(ctx, s.schedule.updateTargets(selectShare(targets, members, member, s.schedule.hasLiveState), startTime), endTime)
 		}
 		_ = clock.Sleep(ctx, time.Until(endTime))
 		if ctx.Err() != nil {

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -50,9 +51,13 @@ func (g serviceGroup) listMembers(states []wire.LockState, self string) []string
 	return members
 }
 
-// selectShare uses rendezvous hashing, so a member that joins or leaves moves only its own share.
-func selectShare(targets []target, members []string, self string) []target {
+// selectShare uses rendezvous hashing, so a member that joins or leaves moves only its own share. A member keeps
+// a deleted database while hasLiveState holds, because the member of its series may never have seen it in a listing.
+func selectShare(targets []target, members []string, self string, hasLiveState func(archive.Series) bool) []target {
 	return slices.DeleteFunc(targets, func(assigned target) bool {
+		if assigned.name == "" && hasLiveState(assigned.series) {
+			return false
+		}
 		// An owner knows only the name, and the series of a deleted database has none.
 		key := cmp.Or(assigned.name, assigned.series.ID)
 		return self != slices.MaxFunc(members, func(a, b string) int {

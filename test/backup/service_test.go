@@ -235,3 +235,25 @@ func TestServiceRecordsTheDeletionOfASnapshotWithoutAListing(t *testing.T) {
 	s.runBackup("create")
 	s.expectStatuses(s.runBackup("restore", "orders"), "orders restored")
 }
+
+func TestServiceRecordsTheDeletionOfADatabaseThatItHasNeverListed(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	addPointAndDelete := func() {
+		s.executeAndClose("orders", createTable)
+		s.runBackup("create")
+		s.MustRunPicket("db", "delete", "orders")
+	}
+	addPointAndDelete()
+	running := s.startService()
+	running.waitForMetric("passes", func(count float64) bool { return count > 0 })
+	require.NoError(t, running.Process.Signal(syscall.SIGSTOP))
+	addPointAndDelete()
+	require.NoError(t, running.Process.Signal(syscall.SIGCONT))
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		if intervals := s.listIntervals(); !intervals[len(intervals)-1].Deleted {
+			return errors.New("the backup has not recorded the second deletion")
+		}
+		return nil
+	})
+}

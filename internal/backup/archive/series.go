@@ -67,6 +67,9 @@ func (a *Archive) GetSeries(name string) Series {
 	return Series{a, id}
 }
 
+// GetSeriesByID takes the ID of a series of the same backup.
+func (a *Archive) GetSeriesByID(id string) Series { return Series{a, id} }
+
 // ListSeries returns every series that has an object.
 func (a *Archive) ListSeries(ctx context.Context) (all []Series, err error) {
 	ids, err := a.listNames(ctx, seriesDirectory)
