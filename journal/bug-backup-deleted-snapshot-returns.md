@@ -6,7 +6,7 @@ A deleted database regains the snapshots whose deletion is recorded after its la
 The passes of a service have no such order, so the pass of a reused name records the deletions of its snapshots before it adds its point.
 Storing the time of the listing in the deletion was rejected, because a service can add the point before its next listing.
 
-With a service, a database can still regain a snapshot of its own that was deleted within a round before its last commit.
+A snapshot that was deleted [just before the last commit](bug-backup-snapshot-deletion-is-late.md) needed another fix.
 
 **Cost.** The first pass of a reused name lists all series.
 

@@ -9,8 +9,8 @@ A model that tested backups found three ways around the protection of lost commi
 - S3 answered the read of one manifest with 500. A prune skipped it as damaged, although it recorded the loss. The prune now fails.
   A pass that cannot read the newest manifest cannot compare it with the database, so the prune does that. Failing the pass was rejected: one bad sector would end the database's backups.
 
-A manifest that is missing or corrupt still blocks no prune, so a loss that only it records is forgotten.
+A [marker](bug-backup-misses-loss.md) has since replaced the rule for unreadable manifests.
 
-**Cost.** Each pass of a listed database also reads the directories of its log. A manifest that stays unreadable blocks the prunes of its database until `--discard-lost`.
+**Cost.** Each pass of a listed database also reads the directories of its log. Lost commits keep the older rows of their database beyond the retention, until `--discard-lost`: no prune can both keep them and erase those rows.
 
 **Tests.** `TestCreateFindsARestoreOfAllDisksToTheNewestPoint`, `TestRollbackToTheNewestPointIsRecordedAsALoss`, `TestLossTimeIsTheEndOfTheLostHistory`, `TestPruneDoesNotPassAnUnreadableManifest` and `TestPruneFindsTheLossThatAnUnreadableManifestHasHiddenFromAPass`.

@@ -12,10 +12,9 @@ Models that tested backups, other systems' bug reports and the assumptions about
 | The whole retention | The service's clock had stepped forward | Its cutoff follows the monotonic clock at most |
 
 Repeating an empty listing was rejected: behind a load balancer, both replies can come from the stopping server.
-A clock that is already wrong when a service or `prune` starts still expires points early, because the process has no other clock. The guard against a step has no test, since a test cannot step one process's clock.
+[Other clocks](bug-backup-wrong-clock.md) reveal one that is wrong from the start. The guard against a step has no test, since a test cannot step one process's clock.
 
-The loss of commits is detected by an LSN that has not risen, by two timelines in the log, or by a history that lacks the newest point. The last also marks databases that have lost nothing.
-A loss goes unnoticed if the disks are newer than the newest point, and the database passes the lost LSN while no service runs.
+The loss of commits is detected by an LSN that has not risen, by two timelines in the log, or by a history that lacks the newest point. That [missed some losses](bug-backup-misses-loss.md), and [reported false ones](bug-backup-false-loss-notice.md).
 
 **Cost.** Each layer is downloaded once more in its life. An empty listing takes two requests.
 

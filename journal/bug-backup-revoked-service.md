@@ -7,4 +7,6 @@ Omitting the entry would not do, because an empty list is what a restarted node 
 
 An owner uses a list for a second, so commits of the first second after the revocation can still arrive. An owner that reaches no node keeps its list.
 
+**Cost.** A node checks the revocation of each service for each list, of which a busy client asks three nodes for one a second. That was not measured.
+
 **Tests.** `TestNodesDoNotNameARevokedService` and `TestServiceWithoutAnIdentityGetsNoRecord`.

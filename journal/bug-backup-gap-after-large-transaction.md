@@ -1,0 +1,14 @@
+# The gap after a large transaction stayed open for minutes
+
+A model that read the journal listed this. A transaction in chunks is not forwarded, and the passes of a database were 16 s apart for each GiB, or 13 minutes at 50 GiB.
+
+A database now pauses only for as long as its last increment has taken, and not at all after a base. So a gap lasts at most about three passes.
+
+A pass still reads the whole database on the nodes, so the gap of a large one exceeds seconds. Two ways to avoid that were compared on paper only:
+
+- Forwarding the chunks needs fragments and a new kind of run, and the owner's 32 MiB would only move the limit from 3 MiB.
+- A pass of only the changed blocks needs the list of them from every owner since the last point, and still downloads the digests of the whole parent.
+
+**Cost.** While a database repeats large transactions, the nodes read it for up to half of the time, instead of at 64 MiB/s, and it gets more points.
+
+**Tests.** `TestGapOfALargeDatabaseWaitsOnlyAsLongAsItsLastIncrement`. `TestLogHasEveryCommit` shows the gap.
