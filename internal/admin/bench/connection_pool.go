@@ -108,13 +108,10 @@ func (d *HostDatabase) ReadPoolLedger() Ledger {
 	return pools[slices.IndexFunc(pools, func(pool hostPool) bool { return pool[0] == d })].mergeLedgers()
 }
 
-// mergeLedgers returns the ledger of the first connection, with the changes and errors of all.
 func (p hostPool) mergeLedgers() Ledger {
 	merged := p[0].ReadLedger()
 	for _, peer := range p[1:] {
-		ledger := peer.ReadLedger()
-		merged.Acknowledged, merged.Attempted = merged.Acknowledged.addChanges(ledger.Acknowledged), merged.Attempted.addChanges(ledger.Attempted)
-		merged.ErrorCount += ledger.ErrorCount
+		merged.addPeer(peer.ReadLedger())
 	}
 	return merged
 }

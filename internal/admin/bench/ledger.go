@@ -37,6 +37,16 @@ type Ledger struct {
 	HasMismatch bool
 }
 
+// addPeer adds the changes and errors of another connection of the same pool. Each connection counts the commits before
+// its own first one, but possibly after a peer's, so the pool has inherited the lowest count.
+func (l *Ledger) addPeer(peer Ledger) {
+	l.Acknowledged, l.Attempted = l.Acknowledged.addChanges(peer.Acknowledged), l.Attempted.addChanges(peer.Attempted)
+	l.ErrorCount += peer.ErrorCount
+	if peer.OpenTime != 0 && (l.OpenTime == 0 || peer.InheritedCount < l.InheritedCount) {
+		l.OpenTime, l.InheritedCount = peer.OpenTime, peer.InheritedCount
+	}
+}
+
 // VerifyLedgers checks the history of a database. The first of owners has filled it, and the last has scanned it.
 // Each open fixes the outcome of the previous owner's last commit, so a commit that is applied later is an error.
 func VerifyLedgers(owners []Ledger) error {

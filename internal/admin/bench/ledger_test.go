@@ -38,3 +38,12 @@ func TestLedgersOfATakeover(t *testing.T) {
 		require.Error(t, VerifyLedgers(owners), name)
 	}
 }
+
+// The first connection has opened after a commit of the second, and the third has never opened.
+func TestPoolInheritsTheCountBeforeItsFirstCommit(t *testing.T) {
+	oneCommit := Totals{CommitCount: 1}
+	pool := Ledger{OpenTime: 2, InheritedCount: 6, Content: Totals{CommitCount: 6}, IsScanned: true}
+	pool.addPeer(Ledger{OpenTime: 3, InheritedCount: 5, Acknowledged: oneCommit, Attempted: oneCommit})
+	pool.addPeer(Ledger{})
+	require.NoError(t, VerifyLedgers([]Ledger{{OpenTime: 1, Initial: Totals{CommitCount: 5}, InheritedCount: 5}, pool}))
+}
