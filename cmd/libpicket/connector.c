@@ -149,8 +149,12 @@ void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, u
                                abi_trace_callback callback) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     if (sqlite.trace_v2 != NULL) {
-        sqlite.trace_v2(connection, mask, callback, connection);
+        sqlite.trace_v2(connection, mask, callback, (void *)slots);
     }
+}
+
+sqlite3 *picket_get_connection(const abi_function *slots, void *statement) {
+    return ((sqlite3 * (*)(void *)) slots[SLOT_db_handle])(statement);
 }
 
 static bool is_node_host;

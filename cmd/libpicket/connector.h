@@ -47,7 +47,10 @@ bool picket_swap_thread_flag(bool value);
 // The argument of hook is connection.
 void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots, void (*hook)(void *));
 
-// The context of callback is connection. It has no effect if SQLite is built without tracing.
+sqlite3 *picket_get_connection(const abi_function *slots, void *statement);
+
+// The context of callback is slots, because the VFS's trace hooks can be its caller. It has no
+// effect if SQLite is built without tracing.
 void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, unsigned mask,
                                abi_trace_callback callback);
 

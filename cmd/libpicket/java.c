@@ -140,8 +140,9 @@ static void throw_dropped_commit(void) {
 }
 
 // After a BEGIN or COMMIT of its own has failed, sqlite-jdbc must have the mode that SQLite has.
-static int handle_statement_end(unsigned event, void *connection, void *statement, void *duration) {
-    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+static int handle_statement_end(unsigned event, void *context, void *statement, void *duration) {
+    const abi_function *slots = context;
+    sqlite3 *connection = picket_get_connection(slots, statement);
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     picket_statement_kind failed_kind =
         sqlite.get_autocommit(connection) ? STATEMENT_BEGIN : STATEMENT_COMMIT;

@@ -11,6 +11,7 @@
 #include "caller.h"
 #include "connection.h"
 #include "connector.h"
+#include "failure.h"
 #include "host.h"
 
 // Functions of V8 and Node.js. A Local or MaybeLocal is passed as a pointer, and NULL is empty.
@@ -219,11 +220,13 @@ static bool is_in_loop_or_commit(const abi_function *slots) {
 // without its commit, and the program may never end that iterator. The interrupt rolls both back:
 // after a refusal alone, the end of a loop would commit the first write without the loop's own.
 // SQLite keeps the connection interrupted until the iterator has ended.
-static int refuse_deferred_write(unsigned event, void *connection, void *statement, void *text) {
-    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+static int refuse_deferred_write(unsigned event, void *context, void *statement, void *text) {
+    const abi_function *slots = context;
+    sqlite3 *connection = picket_get_connection(slots, statement);
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    if (!sqlite.stmt_readonly(statement) && sqlite.get_autocommit(connection) &&
-        sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE && text == sqlite.sql(statement) &&
+    // The VFS does not see the SQLITE_BUSY of an attached local file.
+    if (picket_reset_blocked_writes(&sqlite, connection, statement, text) &&
+        sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE &&
         picket_has_pending_write(connection, slots, picket_has_unread_row) &&
         picket_has_writable_database(connection, slots) && !is_in_loop_or_commit(slots)) {
         fputs("picket: a write beside the unfinished iterator of another write has rolled both "

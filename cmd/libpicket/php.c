@@ -9,6 +9,7 @@
 #include <string.h>
 
 #include "caller.h"
+#include "connection.h"
 #include "connector.h"
 #include "failure.h"
 #include "host.h"
@@ -97,11 +98,24 @@ static void execute_and_check(php_frame *frame, php_value *result) {
 }
 
 // The thread's flag says that a statement of a Picket database has ended within a built-in method.
-static int record_statement_end(unsigned event, void *connection, void *statement, void *duration) {
-    if (picket_has_database(connection, picket_find_copy(__builtin_return_address(0)))) {
+static int handle_trace_event(unsigned event, void *context, void *statement, void *detail) {
+    const abi_function *slots = context;
+    sqlite3 *connection = picket_get_connection(slots, statement);
+    if (!picket_has_database(connection, slots)) {
+        return 0;
+    }
+    if (event == ABI_TRACE_PROFILE) {
         picket_swap_thread_flag(true);
+    } else { // The VFS does not see the SQLITE_BUSY of an attached local file.
+        abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+        (void)picket_reset_blocked_writes(&sqlite, connection, statement, detail);
     }
     return 0;
+}
+
+static void watch_statements(sqlite3 *connection, const abi_function *slots) {
+    picket_set_trace_callback(connection, slots, ABI_TRACE_STMT | ABI_TRACE_PROFILE,
+                              handle_trace_event);
 }
 
 static void throw_error(const char *message) {
@@ -117,9 +131,10 @@ static void check_unhooked_fetch(void) {
 }
 
 // After execute() has thrown for the commit of the previous execution, the new one must not run.
-static int interrupt_execution(unsigned event, void *connection, void *statement, void *text) {
-    const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, record_statement_end);
+static int interrupt_execution(unsigned event, void *context, void *statement, void *text) {
+    const abi_function *slots = context;
+    sqlite3 *connection = picket_get_connection(slots, statement);
+    watch_statements(connection, slots);
     if (is_in_statement_method("execute")) {
         ((void (*)(sqlite3 *))slots[SLOT_interrupt])(connection);
     }
@@ -158,5 +173,5 @@ void picket_watch_php_connection(sqlite3 *connection, const abi_function *slots)
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, install_executor);
     picket_set_rollback_hook(connection, slots, handle_rollback);
-    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, record_statement_end);
+    watch_statements(connection, slots);
 }

@@ -240,6 +240,8 @@ struct abi_vfs {
     X(int, txn_state, (sqlite3 *, const char *))                                                   \
     X(sqlite3_stmt *, next_stmt, (sqlite3 *, sqlite3_stmt *))                                      \
     X(const char *, sql, (sqlite3_stmt *))                                                         \
+    X(int, data_count, (sqlite3_stmt *))                                                           \
+    X(int, reset, (sqlite3_stmt *))                                                                \
     X(int, stmt_busy, (sqlite3_stmt *))                                                            \
     X(const char *, column_name, (sqlite3_stmt *, int))                                            \
     X(void, interrupt, (sqlite3 *))                                                                \

@@ -126,6 +126,7 @@ typedef struct picket_file {
     picket_write_filter written;
     picket_failed_transaction failed_transaction;
     picket_trace_hook attachment_hook;          // See late_attachment.c.
+    picket_trace_hook busy_hook;                // See blocked_write.c.
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;
@@ -261,6 +262,9 @@ bool picket_has_second_statement(picket_file *file);
 int picket_convert_failure(picket_file *file, int operation, int code);
 int picket_call_file(picket_file *file, picket_call *call);
 void picket_reset_virtual_tables(picket_file *file);
+
+// blocked_write.c
+int picket_watch_blocked_write(picket_file *file, int code);
 
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,

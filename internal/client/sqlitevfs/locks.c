@@ -112,6 +112,8 @@ int picket_lock_database(abi_file *base, int level) {
         code = picket_restart_statement(file); // SQLite would stop locking the WAL index.
     }
     code = code == ABI_OK && level > file->requested_level ? raise_level(file, level) : code;
+    // In WAL mode, the exclusive lock is for the close, or for the end of that mode.
+    code = file->wal == NULL ? picket_watch_blocked_write(file, code) : code;
     return picket_record_lock_result(file, code);
 }
 

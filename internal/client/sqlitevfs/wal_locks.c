@@ -230,7 +230,7 @@ int picket_lock_index(abi_file *base, int first_slot, int slot_count, int flags)
         file->is_restarting = false;
         int code = flags & ABI_SHM_EXCLUSIVE ? lock_exclusive(file, slot) : lock_shared(file, slot);
         wal->held_slots |= code == ABI_OK ? mask : 0;
-        return picket_record_lock_result(file, code);
+        return picket_record_lock_result(file, picket_watch_blocked_write(file, code));
     }
     if (!(wal->held_slots & mask)) {
         return ABI_OK;

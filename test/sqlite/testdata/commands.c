@@ -4,6 +4,7 @@
 //     serialize PATH    Writes the image of main to PATH, and answers with its size or with NULL.
 //     size              Answers with the xFileSize of main.
 //     backup            Copies one page of main, and answers with the result code.
+//     step SQL          Steps SQL once, keeps the statement, and answers with the result code.
 //     try SQL           Runs SQL, and answers with its result code.
 //     Any other line    Is SQL, and is answered with its last value.
 #include <string.h>
@@ -59,6 +60,10 @@ int main(int argument_count, char **arguments) {
             get_file_size(connection, answer);
         } else if (strcmp(line, "backup") == 0) {
             copy_first_page(connection, answer);
+        } else if (strncmp(line, "step ", strlen("step ")) == 0) {
+            sqlite3_stmt *statement = NULL;
+            sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
+            sprintf(answer, "%d", sqlite3_step(statement));
         } else if (strncmp(line, "try ", strlen("try ")) == 0) {
             sprintf(answer, "%d",
                     sqlite3_exec(connection, line + strlen("try "), NULL, NULL, NULL));

@@ -1,0 +1,50 @@
+// Keeps a write that has got SQLITE_BUSY from deferring the commits of later writes.
+//
+// Such a statement stays active until its reset, which some programs and connectors omit. In
+// autocommit mode SQLite commits no other write meanwhile, and that reset rolls them all back. So
+// from a refused lock on, a trace callback resets the statement before the next such write. It has
+// not changed anything, and its next step starts again.
+#include "failure.h"
+#include "glue.h"
+
+// No statement but current is executing. One without a text is a blob.
+static bool is_blocked_write(const abi_routines *sqlite, sqlite3_stmt *statement,
+                             sqlite3_stmt *current) {
+    return statement != current && picket_is_running_write(sqlite, statement) &&
+           sqlite->data_count(statement) == 0;
+}
+
+bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
+                                 sqlite3_stmt *current, const char *text) {
+    if (text != sqlite->sql(current) || sqlite->stmt_readonly(current) ||
+        !sqlite->get_autocommit(connection)) {
+        return false;
+    }
+    for (sqlite3_stmt *statement = NULL; (statement = sqlite->next_stmt(connection, statement));) {
+        if (is_blocked_write(sqlite, statement, current)) {
+            (void)sqlite->reset(statement); // Its step has returned that code.
+        }
+    }
+    return true;
+}
+
+static int handle_trace_event(unsigned event, void *context, void *subject, void *detail) {
+    picket_file *file = context;
+    picket_trace_hook hook = file->busy_hook; // The application's callback can close file.
+    if (event == ABI_TRACE_STMT &&
+        picket_reset_blocked_writes(hook.sqlite, *file->connection, subject, detail)) {
+        picket_remove_trace_hook(&file->busy_hook);
+    }
+    picket_forward_trace_event(&hook, event, subject, detail);
+    return 0;
+}
+
+// Returns code, the result of a call by which a statement can start its transaction.
+int picket_watch_blocked_write(picket_file *file, int code) {
+    if ((code & 0xff) == ABI_BUSY && file->connection != NULL &&
+        !picket_is_trace_hook_installed(&file->busy_hook)) {
+        (void)picket_install_trace_hook(&file->busy_hook, &file->vfs->sqlite, *file->connection,
+                                        (picket_trace_target){handle_trace_event, file});
+    }
+    return code;
+}

@@ -1,0 +1,46 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
+	t.Parallel()
+	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		writer := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		writer.runCommand("PRAGMA journal_mode=" + mode + ";" + createItems)
+		for index, calls := range [][2]string{{"", ""}, {"BEGIN", "ROLLBACK"}} {
+			other.runCommand("BEGIN IMMEDIATE")
+			writer.runCommand(calls[0])
+			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
+			other.runCommand("ROLLBACK")
+			writer.runCommand(calls[1] + ";" + countItems + ";" + insertItem)
+			require.Equal(t, fmt.Sprint(index+1), other.runCommand(countItems))
+		}
+	})
+	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
+		var command []string
+		if connector == "PHP" {
+			command = []string{harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), getSourcePath("test/sqlite/testdata/blocked_write.php")}
+		} else {
+			command = []string{requireNodeWithSQLite(t), getSourcePath("test/sqlite/testdata/blocked_write.js"), extensionPath}
+		}
+		for _, table := range []string{"item", "entry"} { // The second is in a local file.
+			creator := openConnection(t, cluster, connector+table)
+			creator.executeStatements(createItems)
+			creator.close()
+			arguments := []string{"file:" + connector + table + "?vfs=picket", "file:" + filepath.Join(t.TempDir(), "local") + "?vfs=unix", "INSERT INTO " + table + "(value) VALUES ('blocked')"}
+			require.Equal(t, "1", runWithOutages(t, cluster, command[0], append(command[1:], arguments...)...), table)
+		}
+	})
+}
