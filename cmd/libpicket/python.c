@@ -173,21 +173,39 @@ DEFINE_WRAPPER(set_trace_callback, CLASS) {
     return result;
 }
 
-// The setters of these attributes can commit, and succeed without a transaction.
-#define DEFINE_SETTER_WRAPPER(name)                                                                \
-    static attribute_setter *_Atomic original_##name;                                              \
-    static int name(void *self, void *value, void *closure) {                                      \
-        return check_setter(original_##name(self, value, closure), self);                          \
+// Python changes the mode before the commit of a setter. If that leaves its transaction open, later
+// writes would join it, and with autocommit=True neither commit() nor rollback() would end it.
+static int set_mode(attribute_setter *original, const char *name, void *connection, void *value,
+                    void *closure) {
+    void *previous_value = get_attribute(connection, name);
+    clear_exception(); // The setter raises it again.
+    int status = original(connection, value, closure);
+    if (status != 0 && previous_value != NULL) {
+        saved_exception exception = save_exception();
+        void *current_value = get_attribute(connection, name);
+        // Setting an unchanged None or True would commit.
+        if (current_value != NULL && current_value != previous_value &&
+            picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION) {
+            (void)original(connection, previous_value, closure);
+        }
+        release_object(current_value);
+        restore_exception(exception);
     }
-
-static int check_setter(int status, void *connection) {
+    release_object(previous_value);
     void *result = picket_check_hidden_rollback(status == 0 ? get_none() : NULL, connection);
     release_object(result);
     return result == NULL ? -1 : 0;
 }
 
-DEFINE_SETTER_WRAPPER(set_isolation_level)
-DEFINE_SETTER_WRAPPER(set_autocommit)
+// The setters of these attributes can commit, and succeed without a transaction.
+#define DEFINE_SETTER_WRAPPER(attribute)                                                           \
+    static attribute_setter *_Atomic original_set_##attribute;                                     \
+    static int set_##attribute(void *self, void *value, void *closure) {                           \
+        return set_mode(original_set_##attribute, #attribute, self, value, closure);               \
+    }
+
+DEFINE_SETTER_WRAPPER(isolation_level)
+DEFINE_SETTER_WRAPPER(autocommit)
 
 // Fetches
 

@@ -82,6 +82,16 @@ def check_replaced_trace_callback() -> None:
         connection.rollback()
 
 
+def check_blocked_mode_change(attribute: str, previous_value: object, value: object) -> None:
+    """The unread row makes the COMMIT of the setter fail, and leave its transaction open."""
+    with closing(open_database(**{attribute: previous_value})) as connection:
+        cursor = connection.execute("INSERT INTO item(value) VALUES ('rolled back'), ('rolled back') RETURNING id")
+        checker.assertRaises(sqlite3.OperationalError, setattr, connection, attribute, value)
+        checker.assertEqual(getattr(connection, attribute), previous_value)
+        cursor.close()
+        connection.rollback()
+
+
 def fill_temporary_file(connection: sqlite3.Connection) -> None:
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (100000, limits[1]))
@@ -116,10 +126,12 @@ loader.load_extension(EXTENSION_PATH)
 check_failed_release()
 check_failed_commit()
 check_local_failures(False)
+check_blocked_mode_change("isolation_level", "IMMEDIATE", None)
 if hasattr(loader, "autocommit"):
     check_failed_commit(autocommit=False)
     check_missing_rollback()
     check_replaced_trace_callback()
     check_local_failures(True)
+    check_blocked_mode_change("autocommit", False, True)
 else:
     check_failed_commit(isolation_level="IMMEDIATE")
