@@ -11,6 +11,8 @@ A SQLite that is built without optimization had it too.
 
 The registration learns one return address for each of the two calls: the first at which their stacks differ. If the immediate caller is neither, `pathname.c` searches the stack for the innermost one.
 
+The first version kept its probe in a thread-local variable. Each forked generation needs static storage for those, so `TestHostAtItsLimits` failed in the 16th.
+
 ## Cost
 
 Such an open calls `backtrace`, for which glibc loads `libgcc_s.so.1`. The search needs that library and unwind tables, and ends after 128 frames. An optimized SQLite without a wrapper makes no such call.

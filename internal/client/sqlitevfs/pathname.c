@@ -38,8 +38,8 @@ typedef struct {
 } call_stack;
 
 static pthread_mutex_t probe_mutex = PTHREAD_MUTEX_INITIALIZER;
-static __thread call_stack *probe_stack; // NULL except during probe_open.
-static bool needs_whole_stack;           // probe_mutex protects it.
+static call_stack probe_stack; // probe_mutex protects this and the next.
+static bool needs_whole_stack;
 
 // A return address in a copy of SQLite that only one of the two calls has on its stack.
 typedef struct call_site {
@@ -58,21 +58,19 @@ static void add_call_site(const void *address, bool is_lookup) {
     }
 }
 
-// Records the stack of the first xFullPathname in an open with cache_flag.
-static void probe_open(const abi_routines *sqlite, int cache_flag, call_stack *stack) {
+// Returns the stack of the first xFullPathname in an open with cache_flag.
+static call_stack probe_open(const abi_routines *sqlite, int cache_flag) {
     sqlite3 *connection = NULL;
-    stack->count = 0;
-    probe_stack = stack;
+    probe_stack.count = 0;
     (void)sqlite->open_v2(probe_name, &connection, ABI_OPEN_READONLY | cache_flag, "picket");
     (void)sqlite->close(connection);
-    probe_stack = NULL;
+    return probe_stack;
 }
 
 static bool probe_call_sites(const abi_routines *sqlite, bool uses_whole_stack) {
-    call_stack shared, private;
     needs_whole_stack = uses_whole_stack;
-    probe_open(sqlite, ABI_OPEN_SHAREDCACHE, &shared);
-    probe_open(sqlite, ABI_OPEN_PRIVATECACHE, &private);
+    call_stack shared = probe_open(sqlite, ABI_OPEN_SHAREDCACHE);
+    call_stack private = probe_open(sqlite, ABI_OPEN_PRIVATECACHE);
     for (int index = 0; index < shared.count && index < private.count; index++) {
         if (shared.addresses[index] != private.addresses[index]) {
             add_call_site(shared.addresses[index], true);
@@ -113,10 +111,10 @@ static bool is_cache_lookup(const void *caller) {
 
 int picket_resolve_name(abi_vfs *base, const char *name, int capacity, char *output) {
     static _Atomic unsigned long long suffix_count;
-    if (strcmp(name, probe_name) == 0 && probe_stack != NULL) {
-        probe_stack->addresses[0] = __builtin_return_address(0);
-        probe_stack->count =
-            needs_whole_stack ? backtrace(probe_stack->addresses, MAX_CALLER_COUNT) : 1;
+    if (strcmp(name, probe_name) == 0) {
+        probe_stack.addresses[0] = __builtin_return_address(0);
+        probe_stack.count =
+            needs_whole_stack ? backtrace(probe_stack.addresses, MAX_CALLER_COUNT) : 1;
         return ABI_CANTOPEN;
     }
     if (strchr(name, NAME_SUFFIX_SEPARATOR) != NULL) {
