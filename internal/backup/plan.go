@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +72,7 @@ func PlanWithSnapshots(ctx context.Context, backups *archive.Archive, database S
 	}
 	// The last state of a deleted database can be much older than the retention, which counts from its deletion.
 	if limit != nil && database.DeletionTime.IsZero() {
-		if err := backups.CheckErasures(ctx, true, *limit); err != nil {
+		if err := database.series.CheckSnapshotErasures(ctx, *limit); err != nil {
 			plan = append(plan, State{Err: err, Source: database.Source})
 		}
 	}
@@ -91,7 +90,7 @@ func PlanAll(ctx context.Context, backups *archive.Archive, limit *time.Time) (p
 	slices.SortFunc(all, func(a, b archive.Series) int { return strings.Compare(a.ID, b.ID) })
 	states := findStates(ctx, backups.NewLogReader(), all, limit)
 	if limit != nil {
-		if err := cmp.Or(backups.CheckErasures(ctx, false, *limit), backups.CheckErasures(ctx, true, *limit)); err != nil {
+		if err := backups.CheckErasures(ctx, *limit); err != nil {
 			return nil, 0, fmt.Errorf("%w; set a later --at, or restore each database by its name", err)
 		}
 	}

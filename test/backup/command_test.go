@@ -304,6 +304,7 @@ func TestRestoreToATimeOfErasedDatabasesFails(t *testing.T) {
 	s.executeAndClose("orders", createTable)
 	s.MustRunPicket("snapshot", "create", "orders", "erased")
 	s.executeAndClose("erased", createTable)
+	s.executeAndClose("other", createTable)
 	s.runBackup("create")
 	flag := formatTimeFlag(time.Now())
 	s.MustRunPicket("db", "delete", "erased")
@@ -312,7 +313,15 @@ func TestRestoreToATimeOfErasedDatabasesFails(t *testing.T) {
 	s.runBackup("prune", "--retain", "0s")
 	s.expectError("has erased databases", "restore", "--all", flag)
 	s.expectError("has erased snapshots", "restore", "orders", "--overwrite", flag)
+	s.expectStatuses(s.runBackup("restore", "other", "--overwrite", flag), "other restored")
 	s.runBackup("restore", "--all", formatTimeFlag(time.Now()))
+
+	for _, name := range []string{"orders", "other"} {
+		s.MustRunPicket("db", "delete", name)
+	}
+	s.runBackup("create")
+	s.runBackup("prune", "--retain", "0s")
+	require.NoDirExists(t, filepath.Join(s.directory, "series"))
 }
 
 func TestDamagedManifestDoesNotPreventAnErasure(t *testing.T) {

@@ -4,6 +4,7 @@
 //	series/ID/points/NUMBER                 the manifest of a restore point
 //	series/ID/points/NUMBER.TIME.SIZE       its summary, an empty object
 //	series/ID/points/NUMBER.lost-TIME       the marker of a point that follows lost commits
+//	series/ID/points/snapshot-erasure-TIME  the latest deletion of a snapshot of that database that a prune has erased
 //	series/ID/layers/LAYER.N.part           blocks
 //	series/ID/layers/LAYER.N.index          their checksums
 //	series/ID/log/SEGMENT                   records of that series

@@ -147,15 +147,19 @@ func (s Series) planPrune(ctx context.Context, cutoff time.Time, prefix string, 
 			plan.erasureTime = point.Time
 		}
 	}
-	var oldestKeys []string
+	var oldestKeys, erasureKeys []string
 	for _, name := range slices.Backward(pointNames) {
+		erasureTime := s.getSnapshotErasureRecord().parseTime(name)
 		switch point, _ := parsePointName(name); {
+		case !erasureTime.IsZero() && (len(points) == 0 || !oldest.Time.Before(erasureTime)):
+			erasureKeys = append(erasureKeys, s.getKey(pointDirectory, name))
 		case strings.HasPrefix(name, reservationName) && (len(points) > 0 || s.isReservationAbandoned(ctx)), point.sequence != 0 && point.sequence < oldest.sequence:
 			plan.keys = append(plan.keys, s.getKey(pointDirectory, name))
 		case point.sequence == oldest.sequence:
 			oldestKeys = append(oldestKeys, s.getKey(pointDirectory, name))
 		}
 	}
+	plan.keys = append(plan.keys, erasureKeys...)
 	for _, name := range layerNames {
 		id, isValid := parseLayerID(name)
 		isExpired := id.sequence <= oldest.sequence && !oldest.Time.After(cutoff) &&

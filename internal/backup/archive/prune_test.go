@@ -32,7 +32,7 @@ func interruptAtEachOperation(t *testing.T, initialPoints string, run func(*fixt
 		f.addPoints("id")
 		f.pruneUntil(time.Now())
 		keys := f.listKeys()
-		require.Equal(t, []string{getErasureDirectory(false), descriptorKey}, append([]string{path.Dir(keys[0])}, keys[1:]...))
+		require.Equal(t, []string{f.series.archive.getErasureRecord(false).directory, descriptorKey}, append([]string{path.Dir(keys[0])}, keys[1:]...))
 		if operationCount.Load() < operationNumber {
 			return
 		}
