@@ -229,6 +229,9 @@ func TestServiceRecordsTheDeletionOfASnapshotWithoutAListing(t *testing.T) {
 		}
 		return nil
 	})
+	for _, proxy := range proxies {
+		proxy.Hold(func(wire.Message) bool { return false })
+	}
 	s.executeAndClose("orders", insertRows(1))
 	s.waitUntilRestorable()
 	s.MustRunPicket("db", "delete", "orders")
