@@ -173,7 +173,8 @@ func (s *Store) ListGroups() []placement.GroupIndex {
 	return slices.Sorted(maps.Keys(s.groups))
 }
 
-// ListRanges returns the complete batches of group, with consecutive ones combined.
+// ListRanges returns the complete batches of group, with consecutive ones combined. A range from version 0 is a single
+// batch, so its target shows that no checkpoint since depends on an earlier version of the shard.
 func (s *Store) ListRanges(group placement.GroupIndex) (ranges []wire.HintRange) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -182,7 +183,7 @@ func (s *Store) ListRanges(group placement.GroupIndex) (ranges []wire.HintRange)
 		for _, stored := range s.groups[group][key] {
 			switch lastIndex := len(ranges) - 1; {
 			case !stored.isComplete:
-			case lastIndex >= firstIndex && stored.base <= ranges[lastIndex].Target:
+			case lastIndex >= firstIndex && stored.base <= ranges[lastIndex].Target && (stored.base == 0 || ranges[lastIndex].Base > 0):
 				ranges[lastIndex].Target = max(ranges[lastIndex].Target, stored.target)
 			default:
 				ranges = append(ranges, wire.HintRange{Name: key.Name, Shard: key.Shard, Base: stored.base, Target: stored.target})

@@ -22,13 +22,15 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
+const testNodeCount = 5
+
 var (
 	testLayout = placement.Layout{GroupCount: 2, StripeBlockCount: 16, ShardCount: 1}
 	testKey    = shardstore.Key{Name: "orders"}
 	testGroup  = testLayout.GetShardGroup(testKey.Name, testKey.Shard)
 )
 
-// testCluster is four nodes with identical groups, initially on the nodes 1 to 3. It runs under synctest.
+// testCluster is five nodes with identical groups, initially on the nodes 1 to 3. It runs under synctest.
 type testCluster struct {
 	*shardtest.History
 	t          *testing.T
@@ -48,11 +50,13 @@ type testNode struct {
 	hasOldMap        atomic.Bool
 	listedGroupCount atomic.Int64
 	isServingCommits atomic.Bool
+	// hasSlowLists delays each list by a second after it is built.
+	hasSlowLists atomic.Bool
 }
 
 func startCluster(t *testing.T, options repair.Options) *testCluster {
 	c := &testCluster{History: shardtest.NewHistory(testKey, testLayout, 1), t: t, nodes: make(map[placement.NodeID]*testNode)}
-	for id := placement.NodeID(1); id <= 4; id++ {
+	for id := placement.NodeID(1); id <= testNodeCount; id++ {
 		node := &testNode{fileSystem: memdisk.New(memdisk.Options{})}
 		var err error
 		node.store, err = shardstore.Open(node.fileSystem, "shards", shardstore.Options{Layout: testLayout, SegmentSize: 256 << 10})
@@ -91,7 +95,7 @@ func (c *testCluster) setGroup(members []placement.NodeID, leaving placement.Nod
 	for ; uint32(group.Index) < testLayout.GroupCount; group.Index++ {
 		next.Groups = append(next.Groups, new(group))
 	}
-	for id := placement.NodeID(1); id <= 4; id++ {
+	for id := placement.NodeID(1); id <= testNodeCount; id++ {
 		next.Nodes = append(next.Nodes, placement.Node{ID: id, Address: fmt.Sprint(id), IsUp: !slices.Contains(downNodes, id)})
 	}
 	c.clusterMap.Store(next)
@@ -122,6 +126,9 @@ func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass,
 		reply = wire.NewReply(node.ListShards(request.Groups), nil)
 		if node.hasLongLists.Load() && len(request.Groups) > 1 {
 			reply = wire.NewReply(nil, errors.New("message is too large"))
+		}
+		if node.hasSlowLists.Load() {
+			time.Sleep(time.Second)
 		}
 	case *wire.ReadChanges:
 		reply = wire.NewReply(node.store.ReadChanges(request))

@@ -37,9 +37,11 @@ func TestLostBlockWaitsForSilentHolderOfHint(t *testing.T) {
 }
 
 // writeHints gives node 4 the batch from version base to the latest.
-func (c *testCluster) writeHints(base uint64) {
+func (c *testCluster) writeHints(base uint64) { c.writeHintsTo(4, base) }
+
+func (c *testCluster) writeHintsTo(node placement.NodeID, base uint64) {
 	for _, part := range c.CreateBatch(base, 30) {
-		c.requireSuccess(c.nodes[4].hints.WriteHint(&wire.Hint{Name: testKey.Name, Epoch: 1, Part: *part}))
+		c.requireSuccess(c.nodes[node].hints.WriteHint(&wire.Hint{Name: testKey.Name, Epoch: 1, Part: *part}))
 	}
 }
 
@@ -113,6 +115,35 @@ func TestStandbyErasesItsCopyOfADeletedDatabase(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Replica 3 is down. Both standbys have every hint and a copy of the first version, and list each other before either drops anything.
+func TestStandbysDoNotDropTheirCopiesForEachOthersHints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, repair.Options{})
+		c.nodes[3].isUnreachable.Store(true)
+		c.Commit(100)
+		for _, standby := range []placement.NodeID{4, 5} {
+			c.nodes[standby].hasSlowLists.Store(true)
+			c.requireSuccess(c.WriteBatch(c.nodes[standby].store, 0))
+			c.writeHintsTo(standby, 0)
+		}
+		c.Commit(100, 7)
+		c.writeHintsTo(4, 1)
+		c.writeHintsTo(5, 1)
+		c.requireSuccess(errors.Join(c.WriteBatch(c.nodes[1].store, 0), c.WriteBatch(c.nodes[2].store, 0)))
+		c.setGroup([]placement.NodeID{1, 2, 3, 4, 5}, 0, 3)
+		time.Sleep(time.Minute)
+
+		// Replica 3 is emptied too, because an unreachable node of this cluster still copies.
+		for _, replica := range []placement.NodeID{1, 2, 3} {
+			c.requireSuccess(c.nodes[replica].store.DropShard(testKey, c.GetLSN()))
+		}
+		c.nodes[3].isUnreachable.Store(false)
+		c.setGroup([]placement.NodeID{1, 2, 3, 4, 5}, 0)
+		time.Sleep(time.Minute)
+		c.requireIntactReplicas()
+	})
 }
 
 // Replica 3 has the state in which a copy beside a writer ends, and its peers have the latest version. The hints must save it a second copy.

@@ -193,7 +193,8 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 }
 
 // dropReplacedShards deletes the shards of a node that is no holder whose content the database has given up, even while a replica is down.
-// A peer then has a later version that is empty, or hints that need no base. It returns the other shards.
+// A peer then has a later version that is empty, or a later batch that needs no base. It returns the other shards.
+// Both prove that nothing needs the content. That a peer could restore it would not suffice, since the peer may rely on this copy.
 func (r *Repairer) dropReplacedShards(inventory *groupInventory, own []wire.ShardState) []wire.ShardState {
 	replacingVersions := make(map[shardstore.Key]uint64)
 	for _, answer := range append([]listing{{hints: r.options.Hints.ListRanges(inventory.group.Index)}}, inventory.listings...) {
