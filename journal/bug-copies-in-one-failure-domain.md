@@ -31,7 +31,7 @@ A group of three gains its fourth member without the limit on moves. With two zo
 | Require the two replicas of a batch in two racks, as for hosts | A second outage of a rack then caused promotions that hints make needless, and `TestReturningRackRegainsItsReplicaRoles` failed |
 
 A model that tested the fix found two new outages. While a cluster gained zones, a group with four members in one zone stopped with its fifth, because no rebalancing runs beside a stopped member.
-The planner now swaps a standby of such a group without a timeout or limit (`TestGroupsWithoutASecondZoneSwapAStandby`). The second is the cost for racks below.
+The planner now swaps a standby of such a group without a timeout or limit (`TestGroupsWithoutASecondZoneSwapAStandby`). The second has [its own page](bug-one-rack-commits-nothing.md).
 It also saw `node drain --zone` refused for a failed zone because a drained node of that zone still ran. Only active nodes count now (`TestRunningDrainedNodeDoesNotRefuseTheDrainOfItsZone`).
 
 ## A fence and a batch need not intersect
@@ -44,7 +44,7 @@ lock's majority refuses. Three of four holders for a fence would also stop every
 ## Cost
 
 - With two zones left, commits stop while either is down, even if that is a single node.
-- If a rack has three members of a group, commits wait for the others until the monitors mark them as down. Without a majority of the monitors, that wait does not end. A client cannot tell a silent rack from its own partition, so it does not decide that alone.
+- If a rack has three members of a group, a commit waits [up to 0.5 s](bug-one-rack-commits-nothing.md) for the others, and a checkpoint until the monitors mark them as down.
 - While one of three nodes is down, commits wait from the registration of a fourth until it has caught up. They fail if its disk is full.
 - A group with three members in one domain copies every record in a catch-up.
 - Clients of release 0.3.0 count as before until they are upgraded.

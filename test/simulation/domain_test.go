@@ -10,12 +10,12 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -252,13 +252,41 @@ func TestRuleBatchBesideTheFenceIsHarmless(t *testing.T) {
 	})
 }
 
-// Only the monitors can mark the members outside rack a as down.
-func TestKnownBugOneRackCommitsNothingWithoutMonitors(t *testing.T) {
+// No monitor can mark the members outside rack a as down.
+func TestRegressionOneRackCommitsWithoutMonitors(t *testing.T) {
 	runScenarioWith(t, func(changed *settings) { changed.Racks = "aaabc" }, func(s *scenario) {
 		owner := s.openOn(memberLetters)
 		restorePower := s.cutPower(s.nodes[3:s.NodeCount])
-		knownbug.ExpectFailure(t, "three members in one rack commit nothing without the monitors", owner.fillBlocks(0, 1, 'r'))
+		owner.requireCommit(1, "in rack a alone")
+		start := time.Now()
+		s.requireSuccess("commit", owner.fillBlocks(0, 1, 'r'))
+		s.requireEqual("a later commit waits for another rack", time.Since(start) >= timing.TwoCopyTimeout, false)
+		s.requireSuccess("commit with chunks", owner.fillBlocks(0, chunkedBlockCount, 'c'))
 		owner.client.killProcess()
 		restorePower()
+		s.requireSuccess("recover", s.waitUntil(s.checkRedundancy))
+		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// The members outside rack a are late, but answer within timing.TwoCopyTimeout. They have once been silent.
+func TestCommitWaitsForASecondRack(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Racks = "aaabc" }, func(s *scenario) {
+		const delay = timing.TwoCopyTimeout / 4
+		owner := s.openOn(memberLetters)
+		unblock := s.blockNodes(func(host *nodeHost) bool { return host.id > 3 }, &wire.Append{})
+		owner.requireCommit(1, "in rack a alone")
+		unblock()
+		for _, host := range s.nodes[3:s.NodeCount] {
+			s.network.SetServerDelay(host.name, delay)
+		}
+		s.requireSuccess("commit", owner.fillBlocks(0, 1, 'p'))
+		time.Sleep(timing.TwoCopyTimeout)
+		for value := range byte(8) {
+			start := time.Now()
+			s.requireSuccess("commit", owner.fillBlocks(0, 1, value))
+			s.requireEqual("the commit waits for another rack", time.Since(start) >= delay, true)
+		}
+		s.requireSuccess("close", owner.closeSession())
 	})
 }

@@ -17,6 +17,8 @@ import (
 type copySet struct {
 	nodes       []string
 	generations []uint64
+	// isBatch distinguishes a write to a shard from one to a log.
+	isBatch bool
 }
 
 func (s *copySet) addCopy(node string, generation uint64) {
@@ -50,7 +52,7 @@ func (c *cluster) checkDurability(index placement.GroupIndex, copies copySet) er
 			if !isSaved || saved.(*placement.Map).Groups[index].Generation != generation {
 				break
 			}
-			if err = c.checkHolders(saved.(*placement.Map), index, holders); err == nil {
+			if err = c.checkHolders(saved.(*placement.Map), index, holders, copies.isBatch); err == nil {
 				return nil
 			}
 		}
@@ -58,15 +60,15 @@ func (c *cluster) checkDurability(index placement.GroupIndex, copies copySet) er
 	return err
 }
 
-func (c *cluster) checkHolders(m *placement.Map, index placement.GroupIndex, holders []placement.NodeID) error {
+func (c *cluster) checkHolders(m *placement.Map, index placement.GroupIndex, holders []placement.NodeID, isBatch bool) error {
 	holders = slices.DeleteFunc(slices.Clone(holders), func(id placement.NodeID) bool { return m.GetNode(id) == nil })
 	var members, upMembers, activeNodes, presentNodes []placement.NodeID
 	for _, member := range m.Groups[index].Members {
-		if members = append(members, member.Node); m.GetNode(member.Node).IsUp {
+		if members = append(members, member.Node); m.GetNode(member.Node).IsUp && (isBatch || slices.Contains(holders, member.Node)) {
 			upMembers = append(upMembers, member.Node)
 		}
 	}
-	// Only three members may settle for their rack, and only while the others are down.
+	// Only three members may settle for their rack, and for a batch only while the others are down.
 	if slices.ContainsFunc(holders, func(id placement.NodeID) bool { return id == m.Groups[index].Leaving && !slices.Contains(members, id) }) {
 		upMembers = members
 	}

@@ -30,7 +30,9 @@ func (o *observer) checkBatchCopies(request *wire.SetCheckpoint) {
 		if key.version == 0 {
 			continue
 		}
-		if err := o.cluster.checkDurability(o.cluster.Layout.GetShardGroup(key.name, shard), o.batchCopies[key]); err != nil {
+		copies := o.batchCopies[key]
+		copies.isBatch = true
+		if err := o.cluster.checkDurability(o.cluster.Layout.GetShardGroup(key.name, shard), copies); err != nil {
 			o.cluster.reportFailure("a checkpoint needs batch %+v: %v", key, err)
 		}
 	}

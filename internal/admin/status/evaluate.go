@@ -136,7 +136,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		c.Groups.SharedZone++
 	}
 	switch {
-	case !c.copyRule.IsDurable(group, voters) || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
+	case !c.copyRule.AllowsCommit(group, voters) || reachableReplicaCount <= placement.ReplicaCount/2 || finding.HasLostData || finding.LacksCurrentReplica:
 		c.Groups.Unavailable++
 	case group.IsUnsearched() && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
 		c.Groups.Unavailable++

@@ -24,7 +24,7 @@ type Peer struct {
 	// isUnreachable is set while the latest request has ended with a transport error.
 	isUnreachable atomic.Bool
 	Appends       AppendHealth
-	// MissesAppends is set in a three-node cluster while commits do not wait for the node.
+	// MissesAppends is set while commits do not wait for the node as a third copy or a second rack.
 	MissesAppends atomic.Bool
 	// MissesBatches is set while checkpoints wait only briefly for the node.
 	MissesBatches atomic.Bool

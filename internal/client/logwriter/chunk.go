@@ -145,7 +145,7 @@ func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error)
 		if probes.HasFailure(wire.StatusStaleGeneration) {
 			return wire.StatusStaleGeneration
 		}
-		isComplete = !w.chunks.removeChunks(probes.Successes, func(holders []placement.NodeID) bool { return view.GetCopyRule().IsDurable(group, holders) })
+		isComplete = !w.chunks.removeChunks(probes.Successes, func(holders []placement.NodeID) bool { return view.GetCopyRule().AllowsCommit(group, holders) })
 		return nil
 	})
 	if err != nil {

@@ -27,16 +27,19 @@ func (r *round) appendHoldersLocked(nodes []placement.NodeID) []placement.NodeID
 	return nodes
 }
 
-// hasQuorumLocked reports whether the write is durable. Even a cluster of three nodes first waits for the third copy.
+// hasAllCopiesLocked reports whether no further acknowledgement is worth a wait.
+func (r *round) hasAllCopiesLocked() bool {
+	return r.acknowledgementCount >= placement.ReplicaCount && r.isDurable(r.appendHoldersLocked(make([]placement.NodeID, 0, placement.MaxMemberCount)))
+}
+
+// hasQuorumLocked reports whether the write may succeed. Before it settles for two copies or for one rack, it waits for the other members.
 func (r *round) hasQuorumLocked(elapsed time.Duration) bool {
-	if !r.isDurable(r.appendHoldersLocked(make([]placement.NodeID, 0, placement.MaxMemberCount))) {
-		return false
-	}
-	if r.acknowledgementCount >= placement.ReplicaCount {
+	if r.hasAllCopiesLocked() {
 		return true
 	}
-	index := slices.IndexFunc(r.copies, func(c memberCopy) bool { return c.state != copyAcknowledged })
-	return r.copies[index].peer.MissesAppends.Load() || elapsed > r.latestLatency+timing.TwoCopyTimeout
+	isAwaited := func(c memberCopy) bool { return c.state != copyAcknowledged && !c.peer.MissesAppends.Load() }
+	return r.copyRule.AllowsCommit(r.group, r.appendHoldersLocked(make([]placement.NodeID, 0, placement.MaxMemberCount))) &&
+		(!slices.ContainsFunc(r.copies, isAwaited) || elapsed > r.latestLatency+timing.TwoCopyTimeout)
 }
 
 // checkProgressLocked returns an error if the round cannot or must not continue.
@@ -89,7 +92,7 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	}
 	typicalLatency := &r.stream.typicalLatencies[r.class]
 	typicalLatency.Add((int64(r.latestLatency) - typicalLatency.Load()) / latencySmoothing)
-	isTwoCopy := r.acknowledgementCount < placement.ReplicaCount
+	isTwoCopy, hasAllCopies := r.acknowledgementCount < placement.ReplicaCount, r.hasAllCopiesLocked()
 	for index, part := range r.progress {
 		r.parts[index].hasQuorum = r.isPartDurableLocked(part)
 		if isTwoCopy && r.parts[index].hasQuorum {
@@ -101,7 +104,7 @@ func (r *round) finishRound(hasQuorum bool) (hasPendingCopy bool) {
 	}
 	for index := range r.copies {
 		c := &r.copies[index]
-		if isTwoCopy && c.state != copyAcknowledged {
+		if !hasAllCopies && c.state != copyAcknowledged {
 			cluster.SetFlag(&c.peer.MissesAppends, true)
 		}
 		if c.state == copyPending && c.isHedged && !c.isProbe {
@@ -117,5 +120,5 @@ func (r *round) isPartDurableLocked(part partProgress) bool {
 		return true
 	}
 	holders := slices.DeleteFunc(r.appendHoldersLocked(nil), func(node placement.NodeID) bool { return slices.Contains(part.refusingNodes, node) })
-	return len(holders) >= placement.ReplicaCount && r.isDurable(holders)
+	return len(holders) >= placement.ReplicaCount && (r.isDurable(holders) || !r.hasAllCopiesLocked() && r.copyRule.AllowsCommit(r.group, holders))
 }

@@ -102,7 +102,7 @@ const (
 	// PollInterval is the longest wait between two examinations of a recent write.
 	// A node that was late by less than that does not count as slow.
 	PollInterval = 10 * time.Millisecond
-	// TwoCopyTimeout is how long a three-node cluster waits for the third copy.
+	// TwoCopyTimeout is how long a three-node cluster waits for the third copy, and three members in one rack for another rack.
 	TwoCopyTimeout = 500 * time.Millisecond
 	// OwnRecordTimeout bounds the wait for a record that no commit depends on yet. It exceeds TwoCopyTimeout.
 	OwnRecordTimeout = time.Second

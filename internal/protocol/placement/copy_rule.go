@@ -62,13 +62,23 @@ func (r *CopyRule) AllowsTwoCopies(group *Group) bool {
 // It needs three nodes, unless AllowsTwoCopies. Wherever the members allow it, those must be in two zones, on two of three or more
 // hosts, and in two of three or more racks. Placement may put three members into one rack, which then suffice while all others are down.
 func (r *CopyRule) IsDurable(group *Group, nodes []NodeID) bool {
+	return r.isDurableAmong(group, nodes, func(member NodeID) bool { return r.clusterMap.GetNode(member).IsUp })
+}
+
+// AllowsCommit is IsDurable for a write to the log that the other members have not acknowledged in time. Those count
+// as down, so that any three members that the zones and hosts permit can commit without the monitors.
+func (r *CopyRule) AllowsCommit(group *Group, nodes []NodeID) bool {
+	return r.isDurableAmong(group, nodes, func(member NodeID) bool { return slices.Contains(nodes, member) })
+}
+
+func (r *CopyRule) isDurableAmong(group *Group, nodes []NodeID, isUp func(member NodeID) bool) bool {
 	if len(nodes) < ReplicaCount && (len(nodes) < ReplicaCount-1 || !r.AllowsTwoCopies(group)) {
 		return false
 	}
 	var memberStorage, upStorage [MaxMemberCount]NodeID
 	members, upMembers := memberStorage[:0], upStorage[:0]
 	for _, member := range group.Members {
-		if members = append(members, member.Node); r.clusterMap.GetNode(member.Node).IsUp {
+		if members = append(members, member.Node); isUp(member.Node) {
 			upMembers = append(upMembers, member.Node)
 		}
 	}
