@@ -9,3 +9,7 @@ A replica now refuses a batch, a fork or a replayed hint that raises the size un
 A reply also has zeros in place of a lost block, whose bytes can be the relative's.
 
 The tests are `TestBatchCannotExtendACloneOverTheBlocksOfARelative` and `TestLostBlockOfACloneRevealsNoBytes`.
+
+## Cost
+
+A replica checks the indexes of the blocks that a batch adds, and reads nothing for that. No format changes. The time was not measured.

@@ -17,7 +17,16 @@ A leaving node keeps its shards until three replicas have them, so none of these
 Ending the move without its full successor is simpler. But the leaving node then receives no batches, so the group falls from three current copies to two.
 
 Reversing every move to a full node would loop: the node frees its partial copy, and then is the least loaded again. So such a move stays while the leaving node is the third copy, until a drain or a lower weight needs it ended.
-The loop remains possible while another node is drained, if a node with space for less than one group has the lowest load. Each round copies data in vain, until that node's weight is lowered or it is drained.
+
+## Cost
+
+A move can end with one current replica, if the other two are full. That shard then takes no checkpoint until the next move has ended. A replaced successor has copied in vain.
+Nodes in a zone that is down can lend their roles to standbys, which copies their shards. None of this was measured.
+
+## The planner's model
+
+Two of its invariants held for every node before, and cannot for a full one. `TestThreeFullReplicasAreDrained` needs a move that ends without two full replicas, and `TestFullSuccessorIsReplaced` a successor that hands nothing over.
+The model now exempts a full node only while it is up and incomplete, and a successor only if the leaving node stays and all three replicas are up.
 
 ## Tests
 

@@ -8,3 +8,7 @@ It now drops a copy as soon as a peer lists a later version that is empty, or a 
 A pinned copy stays until its pins end.
 
 The test is `TestStandbyErasesItsCopyOfADeletedDatabase`.
+
+## Cost
+
+A node that is no holder passes over its peers' lists once more in each round, and sends no further request. The first version could [drop a third copy](bug-standbys-drop-copies-for-each-other.md).

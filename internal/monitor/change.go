@@ -70,6 +70,11 @@ func (c *change) HasFreeSpace(node placement.NodeID) bool {
 	return hasReport && !report.IsDiskFull()
 }
 
+// GetAvailableSpace implements placement.Observer.
+func (c *change) GetAvailableSpace(node placement.NodeID) uint64 {
+	return c.reports[node].DiskAvailable
+}
+
 // GetMeanGroupSize implements placement.Observer.
 func (c *change) GetMeanGroupSize() uint64 { return c.reports.ComputeMeanGroupSize(c.base) }
 

@@ -89,6 +89,8 @@ func (m *groupModel) IsOverdue(node placement.NodeID) bool {
 
 func (*groupModel) HasFreeSpace(placement.NodeID) bool { return true }
 
+func (*groupModel) GetAvailableSpace(placement.NodeID) uint64 { return 1 }
+
 func (*groupModel) GetMeanGroupSize() uint64 { return 0 }
 
 func (m *groupModel) editNodes(edit func(*placement.Node)) {

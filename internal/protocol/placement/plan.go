@@ -36,6 +36,8 @@ type Observer interface {
 	IsOverdue(node NodeID) bool
 	// HasFreeSpace reports whether node can store more.
 	HasFreeSpace(node NodeID) bool
+	// GetAvailableSpace returns the unused bytes of the disk of node.
+	GetAvailableSpace(node NodeID) uint64
 	// GetMeanGroupSize returns the bytes of one replica of an average group, or math.MaxUint64 if that is unknown.
 	GetMeanGroupSize() uint64
 }
@@ -179,7 +181,7 @@ func (p *planner) finishSteps(group Group) bool {
 
 // canReleaseLeaving reports whether the replicas no longer need group.Leaving. The successor and one more replica, a majority,
 // must have every shard. The third need not if it is draining: its disk may never complete a copy, and its own move follows this one.
-// Nor need any whose disk is full, for the same reason. The leaving node keeps its shards until three replicas have them.
+// Nor need the other two if their disks are full, for the same reason. The leaving node keeps its shards until three replicas have them.
 func (p *planner) canReleaseLeaving(group *Group) bool {
 	incompleteCount := 0
 	for index, replica := range group.Members[:ReplicaCount] {

@@ -74,7 +74,7 @@ func (p *planner) restoreDomains(group Group) bool {
 	if p.copyRule.IsDurable(&group, upNodes) {
 		return false
 	}
-	for index := ReplicaCount; index < len(group.Members); index++ {
+	for _, index := range p.listIndexesByZoneOutage(&group, ReplicaCount, len(group.Members)) {
 		if !p.canChangeMember(&group, index) {
 			continue
 		}

@@ -46,6 +46,36 @@ func TestFullSuccessorIsReplaced(t *testing.T) {
 	}
 }
 
+// Only one node outside the group has the space for its shards, and it has the highest load.
+func TestDrainEndsBesideNearlyFullNodes(t *testing.T) {
+	cluster := newModel(t, 8, 0, 1)
+	members := ListNodes(cluster.current.Groups[0].Members)
+	others := slices.DeleteFunc(cluster.current.ListNodesInState(NodeActive), func(id NodeID) bool { return slices.Contains(members, id) })
+	cluster.nearlyFull = map[NodeID]bool{members[3]: true, members[4]: true, others[0]: true, others[1]: true}
+	cluster.editNodes(func(node *Node) {
+		if node.Weight = 4; node.ID == others[2] {
+			node.Weight = 1
+		}
+	})
+	cluster.setNode(members[0], NodeDraining, true)
+	cluster.runUntilConverged()
+	cluster.requireDrained(members[0])
+}
+
+// Each move has a single complete replica at its end, so a stricter condition would end none.
+func TestThreeFullReplicasAreDrained(t *testing.T) {
+	cluster := newModel(t, 8, 0, 1)
+	replicas := ListNodes(cluster.current.Groups[0].Members[:ReplicaCount])
+	for _, id := range replicas {
+		cluster.full[id] = true
+		cluster.setNode(id, NodeDraining, true)
+	}
+	cluster.runUntilConverged()
+	for _, id := range replicas {
+		cluster.requireDrained(id)
+	}
+}
+
 // After any history, the operator follows the status: each full node gets a new node in its zone, and is drained. No disk gains space.
 func TestRandomFullDisksHaveAWayOut(t *testing.T) {
 	t.Parallel()

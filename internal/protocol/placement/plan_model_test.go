@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -20,6 +21,8 @@ type model struct {
 	stalled map[NodeID]bool
 	// full holds the nodes without free space. They vote, and complete no shard.
 	full map[NodeID]bool
+	// nearlyFull holds the nodes that have space for less than a group. They are full while they are a successor.
+	nearlyFull map[NodeID]bool
 	// emptyReplicas has, for a group, the replica that has lost its shards.
 	emptyReplicas map[GroupIndex]NodeID
 	groupSize     uint64
@@ -66,7 +69,7 @@ func (m *model) GetProgress(group *Group, member Member) Progress {
 	if !m.current.GetNode(member.Node).IsUp || m.stalled[member.Node] {
 		return Progress{IsVoting: member.Joined != group.ChangeGeneration, NeedsRebuild: m.emptyReplicas[group.Index] == member.Node}
 	}
-	if m.full[member.Node] {
+	if !m.HasFreeSpace(member.Node) {
 		return Progress{IsVoting: true, CatchUpGeneration: group.Generation, StaleShardCount: 1}
 	}
 	return Progress{IsVoting: true, CatchUpGeneration: group.Generation, ShardGeneration: group.Generation}
@@ -74,7 +77,18 @@ func (m *model) GetProgress(group *Group, member Member) Progress {
 
 func (m *model) IsOverdue(node NodeID) bool { return !m.current.GetNode(node).IsUp }
 
-func (m *model) HasFreeSpace(node NodeID) bool { return !m.full[node] }
+func (m *model) HasFreeSpace(node NodeID) bool { return m.GetAvailableSpace(node) > 0 }
+
+func (m *model) GetAvailableSpace(node NodeID) uint64 {
+	isSuccessor := func(group *Group) bool { return group.Leaving != 0 && group.Members[incomingReplicaIndex].Node == node }
+	switch {
+	case m.full[node] || m.nearlyFull[node] && slices.ContainsFunc(m.current.Groups, isSuccessor):
+		return 0
+	case m.nearlyFull[node]:
+		return m.groupSize / 2
+	}
+	return math.MaxUint64
+}
 
 func (m *model) GetMeanGroupSize() uint64 { return m.groupSize }
 
@@ -148,10 +162,11 @@ func (m *model) findViolation(previous, next *Group) string {
 	}
 	isUp := func(member Member) bool { return m.current.GetNode(member.Node).IsUp }
 	isCopying := func(member Member) bool { return m.GetProgress(previous, member).ShardGeneration < previous.Generation }
+	isFull := func(member Member) bool { return isUp(member) && !m.HasFreeSpace(member.Node) }
 	// One draining replica and each full one may lack shards at the end of a move, unless it is the successor.
 	successor := previous.Members[incomingReplicaIndex]
 	copying := slices.DeleteFunc(slices.Clone(previous.Members[:ReplicaCount]), func(member Member) bool {
-		return !isCopying(member) || m.full[member.Node] && member != successor
+		return !isCopying(member) || isFull(member) && member != successor
 	})
 	isMoveComplete := len(copying) == 0 || len(copying) == 1 && copying[0] != successor &&
 		isUp(copying[0]) && m.current.GetNode(copying[0].Node).State == NodeDraining
@@ -159,6 +174,9 @@ func (m *model) findViolation(previous, next *Group) string {
 	// A reversal keeps all four shard holders, and the move continues.
 	isReversal := len(demoted) == 1 && next.Leaving == demoted[0].Node &&
 		slices.Equal(slices.Sorted(slices.Values(previous.ListShardHolders())), slices.Sorted(slices.Values(next.ListShardHolders())))
+	// A successor that is full and incomplete has nothing to hand over, if the three holders from before its move stay and the replicas are up.
+	isFailedSuccessor := len(demoted) == 1 && demoted[0] == successor && isFull(successor) && isCopying(successor) && previous.Leaving != 0 &&
+		next.Leaving == previous.Leaving && countOthers(previous.Members[:ReplicaCount], -1, isUp) == ReplicaCount
 	isInvalidDemotion := func(demotion Demotion) bool {
 		return findMemberIndex(next.Members, demotion.Node) < ReplicaCount || findMemberIndex(next.Members[:ReplicaCount], demotion.Successor) < 0
 	}
@@ -184,7 +202,7 @@ func (m *model) findViolation(previous, next *Group) string {
 		return "too few sources are up"
 	case len(added) == 1 && (!isUp(added[0]) || m.current.GetNode(added[0].Node).State != NodeActive && !isRestoration):
 		return "the new member is not in service"
-	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node && (previous.Leaving == 0 || demoted[0] != successor || !m.full[successor.Node]):
+	case len(demoted) == 1 && isUp(demoted[0]) && next.Leaving != demoted[0].Node && !isFailedSuccessor:
 		return "a replica that is up was dropped without a handover"
 	case len(demoted) == 1 && next.Leaving == 0:
 		return "a replica moved without tracking the copy"

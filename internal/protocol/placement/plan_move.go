@@ -65,7 +65,7 @@ type moveFilter struct {
 	allowsSwap bool
 	// requiresGain omits the swaps that improve neither the penalty nor the load.
 	requiresGain bool
-	// furtherTargets are permitted although they are not in service. None is a member.
+	// furtherTargets are permitted without a further check.
 	furtherTargets []NodeID
 	// load, unless it is nil, ranks the targets in place of their roles.
 	load *loadTable

@@ -7,7 +7,11 @@ import "slices"
 
 // promoteStandby replaces a replica that is overdue, unless the group can wait for its return.
 func (p *planner) promoteStandby(group Group) bool {
-	for index, replica := range group.Members[:ReplicaCount] {
+	if countOthers(group.Members[:ReplicaCount], -1, p.isUp) == ReplicaCount {
+		return false
+	}
+	for _, index := range p.listIndexesByZoneOutage(&group, 0, ReplicaCount) {
+		replica := group.Members[index]
 		if p.isUp(replica) || !p.observer.IsOverdue(replica.Node) || p.canAwaitReturn(&group, index) || !p.canMoveReplica(&group, index) {
 			continue
 		}
@@ -17,11 +21,32 @@ func (p *planner) promoteStandby(group Group) bool {
 			return true
 		}
 		// If every standby shares a host or a zone with another replica, only a new member can take the copy.
-		if len(p.listPromotable(&group)) > 0 && p.canChangeMember(&group, index) && p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true})) {
+		if len(p.listPromotable(&group)) > 0 && !p.isInZoneOutage(replica) && p.canChangeMember(&group, index) &&
+			p.tryMove(group, p.findMove(group.Members, index, moveFilter{allowsSwap: true})) {
 			return true
 		}
 	}
 	return false
+}
+
+// isInZoneOutage reports whether member is an active node of a zone in which no active node is up.
+func (p *planner) isInZoneOutage(member Member) bool {
+	node := p.base.GetNode(member.Node)
+	return p.usesZones && node.Zone != "" && node.State == NodeActive && !node.IsUp &&
+		!slices.ContainsFunc(p.base.Nodes, func(other Node) bool { return other.IsUp && other.State == NodeActive && other.Zone == node.Zone })
+}
+
+// listIndexesByZoneOutage returns the member indexes from first to below end. Those in a zone outage come last, so that others lose their roles first.
+func (p *planner) listIndexesByZoneOutage(group *Group, first, end int) []int {
+	var indexes, lastIndexes []int
+	for index := first; index < end; index++ {
+		if p.isInZoneOutage(group.Members[index]) {
+			lastIndexes = append(lastIndexes, index)
+		} else {
+			indexes = append(indexes, index)
+		}
+	}
+	return append(indexes, lastIndexes...)
 }
 
 // canAwaitReturn reports whether the replica at index, which is down, keeps its role until it is lost. A majority of the shard holders must accept

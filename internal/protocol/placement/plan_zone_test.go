@@ -223,3 +223,25 @@ func TestRunningDrainedNodeDoesNotRefuseTheDrainOfItsZone(t *testing.T) {
 	cluster.setNode(6, NodeActive, false)
 	require.NoError(t, cluster.current.CheckZoneDrain(5, 6))
 }
+
+// A zone is down, and so is a node of another. Every node of that zone keeps its groups, and its roles if those of the other node can move instead.
+func TestSecondFailureReplacesNoNodeOfAZoneThatIsDown(t *testing.T) {
+	for _, zoneSizes := range [][]int{{3, 3, 3}, {2, 3, 3, 3}, {1, 1, 4, 4}} {
+		cluster := newModelWithNodes(t, listZoneNodes(zoneSizes...), 96)
+		before := cluster.current
+		cluster.setZone("zone-0", NodeActive, false)
+		cluster.setNode(NodeID(zoneSizes[0]+1), NodeActive, false)
+		cluster.runUntilConverged()
+		for index, group := range cluster.current.Groups {
+			for _, member := range subtractMembers(before.Groups[index].Members, group.Members) {
+				require.NotEqual(t, "zone-0", before.GetNode(member.Node).Zone, "zones of %v: %+v", zoneSizes, group)
+			}
+			for _, member := range subtractMembers(before.Groups[index].Members[:ReplicaCount], group.Members[:ReplicaCount]) {
+				require.True(t, zoneSizes[1] == 1 || before.GetNode(member.Node).Zone != "zone-0", "zones of %v: %+v", zoneSizes, group)
+			}
+			if isUp := func(member Member) bool { return cluster.current.GetNode(member.Node).IsUp }; countOthers(group.Members, -1, isUp) >= ReplicaCount {
+				require.GreaterOrEqual(t, countOthers(group.Members[:ReplicaCount], -1, isUp), ShardMajority, "zones of %v: %+v", zoneSizes, group)
+			}
+		}
+	}
+}
