@@ -20,7 +20,7 @@ func newCompareCommand(flags *databaseFlags) *cobra.Command {
 NAME and its snapshots. It downloads one copy of the data, and takes no lease. It needs admin.json,
 and a healthy cluster. With --keep, the other replicas of one shard get the blocks of that node.
 
-Exit status: 0 if no replicas differ, otherwise 1.`,
+Exit status: 0 if every shard was compared and no replicas differ, otherwise 1.`,
 		Example: `  picket db compare --config admin.json
   picket db compare orders --shard 2 --keep node-3 --config admin.json`,
 		Args: requireArguments(0, 1),
@@ -53,10 +53,11 @@ Exit status: 0 if no replicas differ, otherwise 1.`,
 }
 
 func compareReplicas(command *cobra.Command, databases *catalog.Catalog, name string, isJSON bool) error {
-	divergences, err := databases.CompareReplicas(command.Context(), name)
-	if err != nil {
-		return err
+	divergences, comparisonErr := databases.CompareReplicas(command.Context(), name)
+	if comparisonErr != nil && len(divergences) == 0 {
+		return comparisonErr
 	}
+	var err error
 	if isJSON {
 		err = printJSON(command.OutOrStdout(), divergences)
 	} else {
@@ -68,7 +69,7 @@ func compareReplicas(command *cobra.Command, databases *catalog.Catalog, name st
 		}
 		command.Printf("%d shards have replicas that differ\n", len(divergences))
 	}
-	if err == nil && len(divergences) > 0 {
+	if err = errors.Join(comparisonErr, err); err == nil && len(divergences) > 0 {
 		return exitCode(1)
 	}
 	return err

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,10 +20,12 @@ import (
 const (
 	// comparisonConcurrency is the number of shards that CompareReplicas reads at a time.
 	comparisonConcurrency = 8
+	// maxReportedFailureCount limits the error of CompareReplicas, since one stopped node fails many shards.
+	maxReportedFailureCount = 10
 	// A comparison of a page is repeated for versionTimeout while checkpoints keep the replicas at different versions.
 	versionTimeout    = 30 * time.Second
 	versionRetryDelay = 50 * time.Millisecond
-	// KeepReplica waits for repair for replacementTimeout.
+	// KeepReplica fails once repair has replaced no block for replacementTimeout.
 	replacementTimeout      = 5 * time.Minute
 	replacementPollInterval = time.Second
 )
@@ -52,6 +55,7 @@ type replicaSet struct {
 
 // CompareReplicas compares the SHA-256 of every block on all replicas, and returns the shards that differ in name order.
 // Unless name is empty, it covers only that database and its snapshots. It takes no lease.
+// A shard that cannot be read stops no other, and the result has the blocks that were found until its error.
 func (c *Catalog) CompareReplicas(ctx context.Context, name string) ([]Divergence, error) {
 	sets, err := c.listReplicaSets(ctx, func(listed Reference) bool { return name == "" || listed.Name == name })
 	if err == nil && name != "" && len(sets) == 0 {
@@ -60,20 +64,23 @@ func (c *Catalog) CompareReplicas(ctx context.Context, name string) ([]Divergenc
 	if err != nil {
 		return nil, err
 	}
-	divergences := make([]Divergence, len(sets))
-	readers, ctx := errgroup.WithContext(ctx)
+	divergences, failures := make([]Divergence, len(sets)), make([]error, len(sets))
+	var readers errgroup.Group
 	readers.SetLimit(comparisonConcurrency)
 	for index, set := range sets {
 		readers.Go(func() error {
-			blocks, err := set.findDivergentBlocks(ctx)
+			blocks, err := set.findDivergentBlocks(ctx, nil)
 			reference := ParseLockName(placement.GetLockName(set.key.name))
 			if divergences[index] = (Divergence{reference.Name, reference.Label, set.key.index, blocks}); err != nil {
-				return fmt.Errorf("compare shard %d of %v: %w", set.key.index, reference, err)
+				failures[index] = fmt.Errorf("compare shard %d of %v: %w", set.key.index, reference, err)
 			}
 			return nil
 		})
 	}
-	err = readers.Wait()
+	_ = readers.Wait() // The errors are in failures.
+	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > 0 {
+		err = fmt.Errorf("%d of %d shards were not compared: %w", len(failures), len(sets), errors.Join(failures[:min(len(failures), maxReportedFailureCount)]...))
+	}
 	return slices.DeleteFunc(divergences, func(found Divergence) bool { return len(found.Blocks) == 0 }), err
 }
 
@@ -87,13 +94,16 @@ func (c *Catalog) KeepReplica(ctx context.Context, reference Reference, shard pl
 	if index < 0 {
 		return 0, fmt.Errorf("%s has no replica of shard %d of %v", node.GetName(), shard, reference)
 	}
-	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
-	defer cancel()
-	// A replica copies a rejected block from a random peer, which may have the same content. The kept replica never changes.
-	for set := sets[index]; ; {
-		blocks, err := set.findDivergentBlocks(ctx)
-		if blockCount = max(blockCount, len(blocks)); err != nil || len(blocks) == 0 {
-			return blockCount, err
+	set := sets[index]
+	initial, err := set.findDivergentBlocks(ctx, nil)
+	// A replica copies a rejected block and its neighbors from a random peer, which may have the same content, or a wrong neighbor.
+	// The kept replica never changes, and no other block than the initial ones can come to differ.
+	minCount, deadline := len(initial), time.Now().Add(replacementTimeout)
+	for blocks := initial; err == nil && len(blocks) > 0; blocks, err = set.findDivergentBlocks(ctx, initial) {
+		if len(blocks) < minCount {
+			minCount, deadline = len(blocks), time.Now().Add(replacementTimeout)
+		} else if time.Now().After(deadline) {
+			return 0, fmt.Errorf("%d blocks of shard %d of %v still differ, and repair has replaced none for %v", len(blocks), shard, reference, replacementTimeout)
 		}
 		for _, block := range blocks {
 			if err := set.rejectOtherContents(ctx, block, node); err != nil {
@@ -101,9 +111,10 @@ func (c *Catalog) KeepReplica(ctx context.Context, reference Reference, shard pl
 			}
 		}
 		if err := clock.Sleep(ctx, replacementPollInterval); err != nil {
-			return 0, fmt.Errorf("%d blocks of shard %d of %v still differ: %w", len(blocks), shard, reference, err)
+			return 0, err
 		}
 	}
+	return len(initial), err
 }
 
 func (s replicaSet) rejectOtherContents(ctx context.Context, block DivergentBlock, keptNode placement.NodeID) error {
@@ -140,12 +151,20 @@ func (c *Catalog) listReplicaSets(ctx context.Context, isSelected func(Reference
 	return sets, nil
 }
 
-func (s replicaSet) findDivergentBlocks(ctx context.Context) (blocks []DivergentBlock, err error) {
+// findDivergentBlocks compares the pages that have the ascending blocks of selected, or all if that is nil. With an error it returns those found until then.
+func (s replicaSet) findDivergentBlocks(ctx context.Context, selected []DivergentBlock) (blocks []DivergentBlock, err error) {
 	deadline := time.Now().Add(versionTimeout)
 	for firstBlock := uint64(0); ; {
+		if selected != nil {
+			index := slices.IndexFunc(selected, func(block DivergentBlock) bool { return block.Index >= firstBlock })
+			if index < 0 {
+				return blocks, nil
+			}
+			selected, firstBlock = selected[index:], selected[index].Index
+		}
 		pages, err := s.readPages(ctx, firstBlock)
 		if err != nil {
-			return nil, err
+			return blocks, err
 		}
 		state, nextBlock, isLast := pages[0].State, pages[0].NextBlock, true
 		hasOneVersion := state.AppliedLSN == state.MaxWrittenLSN
@@ -161,9 +180,9 @@ func (s replicaSet) findDivergentBlocks(ctx context.Context) (blocks []Divergent
 			}
 			firstBlock, deadline = nextBlock, time.Now().Add(versionTimeout)
 		} else if time.Now().After(deadline) {
-			return nil, fmt.Errorf("its replicas have had different versions for %v; repeat the command once `picket status` says healthy", versionTimeout)
+			return blocks, fmt.Errorf("its replicas have had different versions for %v; repeat the command once `picket status` says healthy", versionTimeout)
 		} else if err := clock.Sleep(ctx, versionRetryDelay); err != nil {
-			return nil, err
+			return blocks, err
 		}
 	}
 }
