@@ -83,6 +83,9 @@ func formatSummary(cluster *status.Cluster) string {
 	if groups.Colocated > 0 {
 		addLine("Hosts", "%d groups have too many copies on one host; %s", groups.Colocated, describeHostRemedy(cluster.HostCount))
 	}
+	if groups.WithoutStandby > 0 {
+		addLine("Warning", "%d groups have no standby, and stop with any member; start the fourth node with free space, or drain it", groups.WithoutStandby)
+	}
 	if groups.TwoCopy > 0 {
 		addLine("Warning", "%d groups commit on two copies, since they have no standby", groups.TwoCopy)
 	}

@@ -94,6 +94,8 @@ type GroupSummary struct {
 	Waiting int `json:"waiting"`
 	// TwoCopy counts the three-member groups that commit on two copies.
 	TwoCopy int `json:"two_copy"`
+	// WithoutStandby counts the three-member groups of a larger cluster, which commit only while all three run.
+	WithoutStandby int `json:"without_standby"`
 	// Colocated counts the groups that have too many copies on one host.
 	Colocated int `json:"colocated"`
 	// SharedZone counts the groups that have too many copies in one zone.

@@ -127,6 +127,10 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	if c.copyRule.AllowsTwoCopies(group) && len(voters) == placement.ReplicaCount-1 {
 		c.Groups.TwoCopy++
 	}
+	if len(group.Members) == placement.ReplicaCount && !c.copyRule.AllowsTwoCopies(group) {
+		isMemberMissing = true
+		c.Groups.WithoutStandby++
+	}
 	isColocated := c.hosts.IsColocated(group)
 	if isColocated {
 		c.Groups.Colocated++

@@ -44,6 +44,9 @@ func TestEvaluate(t *testing.T) {
 		{"slow disk", 5, func(s *scenario) { s.reports[3].FlushLatency = time.Second }, NodeSlow, Healthy, GroupSummary{Healthy: 1}},
 		{"one node is down", 5, func(s *scenario) { delete(s.reports, 3) }, NodeDown, Degraded, GroupSummary{Degraded: 1}},
 		{"one of three is down", 3, func(s *scenario) { delete(s.reports, 3) }, NodeDown, Degraded, GroupSummary{Degraded: 1, TwoCopy: 1}},
+		{"the fourth node is no member", 4, func(s *scenario) {
+			s.group.Members = s.group.Members[:placement.ReplicaCount]
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1, WithoutStandby: 1}},
 		{"two replicas are down", 5, func(s *scenario) {
 			delete(s.reports, 2)
 			delete(s.reports, 3)
@@ -68,7 +71,7 @@ func TestEvaluate(t *testing.T) {
 		{"one of three members is down in a cluster of four", 4, func(s *scenario) {
 			s.group.Members = s.group.Members[:3]
 			delete(s.reports, 3)
-		}, NodeDown, Unavailable, GroupSummary{Unavailable: 1}},
+		}, NodeDown, Unavailable, GroupSummary{Unavailable: 1, WithoutStandby: 1}},
 		{"drain has begun", 6, func(s *scenario) { s.m.Nodes[2].State = placement.NodeDraining }, NodeDraining, Rebalancing, GroupSummary{Healthy: 1}},
 		{"the successor has not caught up", 6, func(s *scenario) {
 			s.m.Nodes[2].State, s.group.Replaced, s.group.ChangeGeneration = placement.NodeDraining, []placement.Member{s.group.Members[2]}, 9
