@@ -42,6 +42,9 @@ Damage that arises under a running node stays unknown until a read or the scrubb
 node the same results as an intact one, however often the node reads. Reading every disk for each status would only move that moment, and take hours.
 `TestKnownBugHealthyWithDamageUnderRunningNode` shows it. Restarting a node verifies it on demand.
 
+A drain does not depend on such a status. The successor verifies each block that it copies, the leaving node is one of its sources, and that node drops nothing before the successor is complete and intact.
+`TestMoveSurvivesUnknownDamageOfTheOtherReplicas` shows it. Replacing a disk without a drain loses a block only if both other replicas have lost it.
+
 ## Tests
 
 `TestRegressionHealthyFollowsVerificationOfEveryBlock` in `test/simulation`, and `TestRestartFindsTruncationOfExtendedFile` and `TestForkOfUnverifiedShardIsVerified` in `internal/node/shardstore`.

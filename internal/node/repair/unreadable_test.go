@@ -72,3 +72,19 @@ func TestUnreadableReplicasStayWithoutTwoReadablePeers(t *testing.T) {
 		})
 	}
 }
+
+// Nothing has read the damaged block of the replicas 1 and 2 when the move from node 3 to node 4 begins.
+func TestMoveSurvivesUnknownDamageOfTheOtherReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, repair.Options{ScrubPause: time.Hour})
+		c.commitTo(100, 0, 1, 2, 3)
+		time.Sleep(time.Minute)
+		c.corruptBlock(1, 7)
+		c.corruptBlock(2, 7)
+		c.setGroup([]placement.NodeID{1, 2, 4}, 3)
+		time.Sleep(time.Minute)
+		c.setGroup([]placement.NodeID{1, 2, 4}, 0)
+		time.Sleep(time.Minute)
+		c.requireSuccess(c.VerifyCurrent(c.nodes[4].store))
+	})
+}
