@@ -60,7 +60,7 @@ It costs one read of all hints for each 4,096 to 8,192 changed blocks. `TestHint
 
 ## What remains
 
-XXH3 still detects damage, so a disk that loses exactly such a chosen change goes unnoticed. For the same reason, a replica keeps its own older block if every peer has lost a later one with the same checksum.
+XXH3 still detects damage. [Another page](bug-chosen-rows-hide-damage.md) has what chosen rows can hide from it.
 
 ## Tests
 

@@ -168,10 +168,7 @@ func (s *Store) reduceToDifferences(shard *shard, added *run, end slot) (*run, e
 	var deltas []byte
 	var received [blockSize]byte
 	err := s.visitStoredBlocks(shard, slots, func(index slot, stored windowBlock, content []byte) error {
-		if change := added.getBlock(added.findElements(index)[0]); !change.IsWhole() {
-			// The peer has lost the block. The relative's may have its checksum, and yet hold other rows.
-			deltas = delta.AppendBlock(deltas, delta.Block{Index: change.Index})
-		} else if index >= end || stored.isLost {
+		if change := added.getBlock(added.findElements(index)[0]); index >= end || stored.isLost || change.Checksum == 0 || !change.IsWhole() {
 			deltas = delta.AppendBlock(deltas, change)
 		} else if change.Apply(received[:]); !bytes.Equal(content, received[:]) {
 			deltas = delta.AppendDifference(deltas, change.Index, change.Checksum, content, received[:])

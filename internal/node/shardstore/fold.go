@@ -26,6 +26,19 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, isIncremental bool)
 	shard.fileLock.acquire()
 	defer shard.fileLock.release()
 	defer func() { s.noteFoldResult(shard, err) }()
+	if err = s.foldWithFallbacks(shard, pace, isIncremental); !errors.Is(err, errEqualChecksum) {
+		return err
+	}
+	shard.writeLock.acquire()
+	err = s.freezeFile(shard)
+	if shard.writeLock.release(); err != nil {
+		return err
+	}
+	return s.foldWithFallbacks(shard, pace, isIncremental)
+}
+
+// foldWithFallbacks repeats a failed fold in another mode if that can help. The caller holds fileLock.
+func (s *Store) foldWithFallbacks(shard *shard, pace *pacer, isIncremental bool) error {
 	mode, fullDiskMode := s.options.FoldMode, FoldInPlace
 	if state := shard.getHeader(); state.Image != nil && state.FileExtent > windowSize && mode != FoldInPlace {
 		// One small delta would otherwise copy a whole frozen window.
@@ -37,7 +50,7 @@ func (s *Store) foldShard(ctx context.Context, shard *shard, isIncremental bool)
 	if s.checkSpace() != nil {
 		mode = fullDiskMode
 	}
-	err = s.foldShardLocked(shard, pace, mode, isIncremental)
+	err := s.foldShardLocked(shard, pace, mode, isIncremental)
 	if errors.Is(err, errGapTooSmall) {
 		err = s.foldShardLocked(shard, pace, mode, isIncremental)
 	}
@@ -347,6 +360,9 @@ func (s *Store) writeWindow(w *window, pace *pacer) error {
 	s.loadContent(w, w.getBuffer())
 	if _, err := w.findUnreadableBlock(); err != nil {
 		return err
+	}
+	if w.frozen == nil && w.writesWholeTables && w.hasCollision() && s.checkSpace() == nil {
+		return errEqualChecksum
 	}
 	w.shard.tableStamps.raiseBound(w.first, w.begun)
 	return w.storeContent(func(data []byte, offset int64) error {

@@ -114,8 +114,7 @@ func (s *Store) ReadBlocks(request *wire.ReadBlocks) (*wire.BlockRange, error) {
 
 // ReadChanges returns one snapshot of a page of the blocks that may have changed
 // after request.Since. A lost block is a delta without ranges whose checksum is
-// that of the correct content, or 0 if that is unknown. So the receiver's copy
-// either is identical to the correct content or becomes lost too. A page ends before
+// that of the correct content, or 0 if that is unknown. A page ends before
 // an unreadable block, and a request that starts there fails.
 func (s *Store) ReadChanges(request *wire.ReadChanges) (*wire.ChangePage, error) {
 	shard, err := s.getReadableShard(Key{request.Name, request.Shard})

@@ -83,6 +83,10 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		return err
 	}
 	added, err := shard.parseRun(page.Deltas, page.State.MaxWrittenLSN)
+	// The marks of lost blocks precede the version, so that no one sees the version without the damage.
+	if err == nil && !t.requiresWholeAddedBlocks {
+		added, err = s.acceptLostBlocks(shard, added)
+	}
 	if added != nil && t.relative != nil {
 		added, err = s.reduceToDifferences(shard, added, shard.countSlots(min(t.relative.BlockCount, t.source.BlockCount)))
 	}
@@ -105,12 +109,6 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 	}
 	if added != nil {
 		t.blockCount += len(added.index)
-		// The marks precede the version, so that no one sees the version without the damage.
-		for _, element := range added.index {
-			if len(added.getBlock(element).Ranges) == 0 {
-				s.markDamage(shard, element.slot)
-			}
-		}
 	}
 	if isLast && t.baseVersion > 0 && t.blockCount >= int(shard.countSlots(next.BlockCount)) {
 		next.Replacement = replacementWritten

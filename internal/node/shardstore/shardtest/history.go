@@ -55,6 +55,11 @@ func (h *History) CommitZeros(changedBlocks ...int) {
 	h.commitChanges(h.GetBlockCount(), changedBlocks, func(content []byte) { clear(content) })
 }
 
+// CommitByte adds a version that stores value in the first byte of changedBlock.
+func (h *History) CommitByte(changedBlock int, value byte) {
+	h.commitChanges(h.GetBlockCount(), []int{changedBlock}, func(content []byte) { content[0] = value })
+}
+
 // CommitCollision adds a version that stores value in changedBlocks. A further call changes their content, but not their checksums.
 func (h *History) CommitCollision(value uint16, changedBlocks ...int) {
 	h.commitChanges(h.GetBlockCount(), changedBlocks, func(content []byte) { deltatest.SetCollidingFields(content[deltatest.FieldOffset:], value) })
