@@ -18,10 +18,22 @@ Writing back each window that differs was rejected. Clones with scattered change
 
 If the first database cannot be copied before its clones, the node stores one more whole copy. Files that were shared in this way before stay so.
 
-## What remains
+## Clones that start from each other
 
-If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
-which needs a new kind of transfer, and was not built. `TestKnownBugRepairBasesCloneOnItsSibling` shows it.
+If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. The first clone's rows are then in the frozen base, under a delta of each other clone.
+
+After a deletion, the node now zeroes every byte of that base which all remaining users have replaced. This needs no space and no new kind of transfer, and also cleans the files of earlier releases at a start.
+Only deltas in run files count, so the node first folds the users. A copy no longer takes another database's logged deltas or small run files, which can hold that database's rows too.
+
+### Cost
+
+A pass reads the run files of a family until a user needs a whole window, reads the blocks that all users have changed, and writes those that are not yet erased, without a rate limit. It runs 5 s after a deletion in a family with clones, and after each start.
+A copy stores up to 1 MiB or 1/128 of a shard again that it used to share. Neither was measured.
+
+### What remains
+
+A copy shares a relative's run files above that size, because each clone of a changed clone would otherwise store all of those changes. That relative's rows then stay in the older run file until the copy merges it.
+`TestKnownBugCopySharesLargeRunFilesOfASibling` shows it. Forcing that merge at a deletion would cost the same space, also for clones that were never repaired.
 
 ### An attempt that was discarded
 
@@ -31,4 +43,4 @@ Writing back only when the first clone is deleted would postpone the same cost. 
 
 ## Tests
 
-`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`.
+`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`, `TestRegressionDeletedCloneLeavesTheFilesOfItsSibling` and `TestRowsOfADeletedCloneLeaveTheBaseOfItsSiblings`.

@@ -118,8 +118,11 @@ type Store struct {
 	// runCount counts the runs that were ever added.
 	runCount atomic.Uint64
 	// pauseLock admits one flush of a paced fold at a time, and pauseEnd is the time for the next one.
-	pauseLock          ioLock
-	pauseEnd           atomic.Pointer[time.Time]
+	pauseLock ioLock
+	pauseEnd  atomic.Pointer[time.Time]
+	// shadowLock is held to zero the bytes of a frozen file, and to share such a file without the deltas that shadow them.
+	shadowLock         ioLock
+	shadowSignal       chan struct{}
 	partFlushes        partFlushes
 	foldSignal         chan struct{}
 	urgentSignal       chan struct{}
@@ -137,6 +140,8 @@ type Store struct {
 	shardIndexMutex sync.RWMutex
 	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
 	unverified map[*shard]span
+	// shadowedFamilies has the families that await a pass; see shadowed.go.
+	shadowedFamilies map[Key]bool
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
 	memoryFreed chan struct{}
 }
@@ -187,6 +192,9 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		descriptors:        descriptorCache{shards: make([]*shard, options.OpenFileCount)},
 		shardIndex:         make(map[Key]*shard),
 		pauseLock:          make(ioLock, 1),
+		shadowLock:         make(ioLock, 1),
+		shadowSignal:       make(chan struct{}, 1),
+		shadowedFamilies:   make(map[Key]bool),
 		groups:             make(map[placement.GroupIndex]map[Key]*shard),
 	}
 	s.readCache.configuredSize = options.ReadCacheSize
@@ -211,6 +219,7 @@ func (s *Store) Recover(ctx context.Context) error {
 	s.tasks.Go(func() { s.runFolds(ctx) })
 	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })
+	s.tasks.Go(func() { s.runShadowErasures(ctx) })
 	return nil
 }
 
