@@ -133,7 +133,11 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 	requiredSize := headerSize + uint64(size)
 	requiredEnd, preparedEnd := l.pending.getEnd()+requiredSize+l.getReserveSize(level), l.getPreparedEndLocked()
 	if requiredEnd <= preparedEnd {
-		return nil
+		// Only an ordinary append waits for the space of the reserve, which it so keeps for the others.
+		if level != priorityNormal {
+			requiredEnd -= l.getReserveSize(level)
+		}
+		return l.allocateHolesLocked(requiredEnd)
 	}
 	l.spareTarget = max(l.spareTarget, 2*requiredSize)
 	switch {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
-	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
 
 const (
@@ -27,7 +26,9 @@ type segmentFile struct {
 	number uint64
 	// isDamaged marks a file that is missing or has the wrong size. It is never reused.
 	isDamaged bool
-	residue   residue
+	// unallocatedSize is the end of the file that may have holes, because the disk was full at its opening.
+	unallocatedSize uint64
+	residue         residue
 }
 
 // filePool creates, recycles and deletes segment files. One goroutine uses it at a time.
@@ -76,16 +77,14 @@ func (p *filePool) openFile(number uint64) (segmentFile, error) {
 		return segmentFile{}, err
 	}
 	size, err := file.GetSize()
-	if err == nil && uint64(size) >= p.fileSize {
-		// A sparse copy of the directory has lost the file's space. Without any, the log can still be read.
-		if err = file.Allocate(int64(p.fileSize)); durable.IsDiskFullError(err) {
-			err = nil
-		}
+	opened := segmentFile{File: file, number: number, isDamaged: uint64(size) < p.fileSize, residue: residue{segment: unknownSegment}}
+	if err == nil && !opened.isDamaged {
+		err = opened.restoreSpace(p.fileSize)
 	}
 	if err != nil {
 		return segmentFile{}, errors.Join(err, file.Close())
 	}
-	return segmentFile{File: file, number: number, isDamaged: uint64(size) < p.fileSize, residue: residue{segment: unknownSegment}}, nil
+	return opened, nil
 }
 
 // createFiles adds up to count durable files to the pool. It returns the error that stopped it.

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"strings"
-	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // makeSegmentsSparse turns each zeroed page into a hole, as `cp --sparse=always` does.
@@ -48,7 +46,7 @@ func TestSparseCopyKeepsItsReservedSpace(t *testing.T) {
 	})
 }
 
-func TestKnownBugSparseCopyOnFullDiskFailsItsFlush(t *testing.T) {
+func TestSparseCopyOnFullDiskRefusesAppends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := memdisk.New(memdisk.Options{SectorSize: 512})
 		require.NoError(t, openTable(t, fileSystem, Options{}).tryCommitVersion(0, 100))
@@ -57,14 +55,12 @@ func TestKnownBugSparseCopyOnFullDiskFailsItsFlush(t *testing.T) {
 		copied.SetCapacity(copied.GetUsedBytes() + testSegmentSize/4)
 
 		reopened := openTable(t, copied, Options{})
-		// A refusal would leave the log usable. A failed flush ends the node.
-		var flushErr error
-		if sequence, err := reopened.appendVersion(1, testSegmentSize/2, reopened.Append); err == nil {
-			flushErr = reopened.WaitDurable(sequence)
-		}
-		if flushErr != nil {
-			require.ErrorIs(t, flushErr, syscall.ENOSPC)
-		}
-		knownbug.ExpectFailure(t, "a log that could not allocate its sparse segments fails on a full disk", flushErr)
+		_, err := reopened.appendVersion(1, testSegmentSize/2, reopened.Append)
+		require.ErrorIs(t, err, ErrFull)
+		sequence, err := reopened.appendVersion(2, 100, reopened.AppendReserved)
+		require.NoError(t, errors.Join(err, reopened.WaitDurable(sequence)), "a delete needs no more than its own space")
+
+		copied.SetCapacity(copied.GetUsedBytes() + 16*testSegmentSize)
+		require.NoError(t, reopened.tryCommitVersion(3, testSegmentSize/2))
 	})
 }

@@ -74,6 +74,8 @@ type File interface {
 	// GetDescriptor returns the descriptor, which is valid until Close, or -1 for a simulated file.
 	GetDescriptor() int
 	GetSize() (int64, error)
+	// GetAllocatedSize returns the disk space of the file, which excludes its holes.
+	GetAllocatedSize() (int64, error)
 	Truncate(size int64) error
 	// Allocate extends the file to at least size bytes, and reserves disk space for all of them.
 	Allocate(size int64) error

@@ -26,6 +26,13 @@ func (f *osFile) GetSize() (int64, error) {
 	return information.Size(), nil
 }
 
+func (f *osFile) GetAllocatedSize() (int64, error) {
+	const statBlockSize = 512
+	var status unix.Stat_t
+	err := f.callWithDescriptor("fstat", func(descriptor int) error { return unix.Fstat(descriptor, &status) })
+	return status.Blocks * statBlockSize, err
+}
+
 func (f *osFile) Allocate(size int64) error {
 	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
 }

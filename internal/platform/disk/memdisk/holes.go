@@ -67,6 +67,14 @@ func (c *content) addHoles(start, end int64) {
 	})
 }
 
+func (f *file) GetAllocatedSize() (size int64, err error) {
+	err = f.runOperation(OperationGetSize, func(node *inode) error {
+		size = int64(node.current.getUsedBytes())
+		return nil
+	})
+	return size, err
+}
+
 func (f *file) PunchHole(offset, size int64) error {
 	return f.runOperation(OperationTruncate, func(node *inode) error {
 		end, usedBytes := max(min(offset+size, node.current.size), offset), node.current.getUsedBytes()
