@@ -27,10 +27,12 @@ Leaving stalled shards out of the count was rejected: one of them would double t
 
 The same review found that a merge ignored an unreadable delta if an older delta of the block was whole. It then stored the block as lost, after a failed read. Now only a later whole delta excuses one.
 
+Once the buffer is full, a fold moves the deltas of a window that it cannot read to a run file, which needs no read. The shard's checkpoints then continue. Each later attempt at that window rewrites the shard's run files.
+
 ## What remains
 
-A block that no replica can read still stops the checkpoints of its own shard once the buffer is full. `TestKnownBugBlockedFoldStopsItsShard` shows it on one store.
-Marking it as lost would destroy it if the failure is temporary. Moving the window's deltas to a run file needs no read, and has not been tried. It would not cover a window that grows, a bad run file or a full disk.
+A block that no replica can read still stops the checkpoints of its shard if its window must grow, if it is in a run file, or if the disk is full. `TestKnownBugBlockedFoldStopsAGrowingShard` shows the first case.
+Marking it as lost would destroy it if the failure is temporary.
 
 ## Cost
 
@@ -38,4 +40,4 @@ Beside stalled shards, the buffer can exceed its limit by an eighth of its size 
 
 ## Tests
 
-`TestFoldWritesSmallPatch`, `TestFoldPassesUnreadableBlockThatPeerHasCutOff`, `TestBlockedFoldDoesNotStopOtherShards`, `TestStalledShardsLeaveMemoryForOthers` and `TestMergeKeepsUnreadableDeltaAboveWholeOne`.
+`TestFoldWritesSmallPatch`, `TestBlockedWindowDoesNotStopItsShard`, `TestFoldPassesUnreadableBlockThatPeerHasCutOff`, `TestBlockedFoldDoesNotStopOtherShards`, `TestStalledShardsLeaveMemoryForOthers` and `TestMergeKeepsUnreadableDeltaAboveWholeOne`.

@@ -324,7 +324,11 @@ func (s *Store) writeWindows(w *window, end slot, m *merger, pace *pacer) error 
 			continue
 		}
 		isModified = true
-		if err := s.writeWindow(w, pace); err != nil {
+		err := s.writeWindow(w, pace)
+		if errors.Is(err, errUnreadableBlock) && m != nil && s.isOverBudget() {
+			err = m.divertBlockedWindow(w, err)
+		}
+		if err != nil {
 			return err
 		}
 	}

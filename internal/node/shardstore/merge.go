@@ -82,6 +82,21 @@ func (m *merger) divertDeltas(w *window) error {
 	return nil
 }
 
+// divertBlockedWindow moves the deltas of a window that readErr has kept from the shard file to the run file, which needs no
+// read. It returns readErr if the run file has other deltas of the window already, or if the window extends the shard file.
+func (m *merger) divertBlockedWindow(w *window, readErr error) error {
+	if len(w.deltas) < len(m.merged) || m.merged[len(m.merged)-1].slot >= m.fileExtent {
+		return readErr
+	}
+	w.copiedWindows.SetBit(&w.copiedWindows, int(w.first/windowSize), 0)
+	for index := range m.merged {
+		if err := m.output.appendDelta(&m.merged[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // mergeDeltas sets m.merged to one delta for each slot of w.deltas, in ascending order. It returns the size of their ranges.
 // It fails if one needs an unreadable delta, which the new run file would otherwise replace.
 func (m *merger) mergeDeltas(w *window) (size int, err error) {

@@ -80,18 +80,31 @@ func TestFoldPassesUnreadableBlockThatPeerHasCutOff(t *testing.T) {
 	}
 }
 
-func TestKnownBugBlockedFoldStopsItsShard(t *testing.T) {
+func TestBlockedWindowDoesNotStopItsShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, history := createReplica(t, wideBlockCount)
 		r.options.MemoryBudget = 16 << 10
 		_, peer := r.restartWithBadTable(12)
 		history.CommitLargeDeltas(wideBlockCount, listBlocks(13, wideBlockCount, 1)...)
 		require.NoError(t, history.WriteBatch(peer.Store, 1))
-		knownbug.ExpectFailure(t, "an unreadable block that no peer supplies stops the checkpoints of its shard", history.WriteBatch(r.Store, 1))
+		require.NoError(t, history.WriteBatch(r.Store, 1))
 
 		require.NoError(t, r.patchFrom(peer))
-		require.NoError(t, history.WriteBatch(r.Store, 1))
 		require.NoError(t, history.VerifyCurrent(r.Store))
+		require.NoError(t, r.FoldAll())
+		r.restartOn(r.fileSystem.Crash())
+		require.NoError(t, history.VerifyCurrent(r.Store))
+	})
+}
+
+// The unreadable window must grow in the shard file.
+func TestKnownBugBlockedFoldStopsAGrowingShard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, history := createReplica(t, 48)
+		r.options.MemoryBudget, r.options.BulkBlockCount = 16<<10, 1000
+		r.restartWithBadTable(12)
+		history.CommitLargeDeltas(wideBlockCount, 13)
+		knownbug.ExpectFailure(t, "an unreadable block that no peer supplies stops the growth of its shard", history.WriteBatch(r.Store, 1))
 	})
 }
 
