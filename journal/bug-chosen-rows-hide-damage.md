@@ -27,11 +27,6 @@ These designs were examined, and not built:
 | A mask over the stored bytes | A torn write leaves sectors with two masks. A mask over one word is lost under the next delta that covers it |
 | A secret seed for every checksum | Each client and node, and every stored checksum, would have to change together |
 
-## A block of an uncertain version
-
-A model also reviewed `buildBlock`, which chooses among the versions that a replica can have during a batch. It found no wrong answer: the true version is always a candidate, and all candidates must give the same bytes.
-If chosen rows make two of them differ, the read fails and tries another replica, which `TestBlockOfAnUncertainVersionIsRefused` shows with a constructed delta. No commit that causes this was found.
-
 ## Tests
 
 `TestLostWriteWithEqualChecksumIsDetected` and `TestOlderBlockDoesNotStandInForOneThatThePeerHasLost`.

@@ -22,6 +22,24 @@ func (h history) countChangesAfter(lsn uint64) int {
 	return len(h)
 }
 
+// findCandidates reports for each count from minCount on whether stored can be the content that lacks the newest count changes.
+// It then has that checksum, and every byte that the older changes have determined.
+func (h history) findCandidates(stored replicaBlock, minCount int) []bool {
+	isCandidate := make([]bool, len(h)+1)
+	isCandidate[len(h)] = true
+	// A byte is determined where both have the same value.
+	zeros, ones := make([]byte, blockSize), bytes.Repeat([]byte{0xff}, blockSize)
+	for count := len(h) - 1; count >= minCount; count-- {
+		h[count].Apply(zeros)
+		h[count].Apply(ones)
+		isCandidate[count] = h[count].Checksum == stored.checksum
+		for offset := 0; isCandidate[count] && offset < blockSize; offset++ {
+			isCandidate[count] = zeros[offset] != ones[offset] || zeros[offset] == stored.content[offset]
+		}
+	}
+	return isCandidate
+}
+
 // buildBlock stores the content after h in result, and reports whether that is certain and has the expected checksum.
 //
 // A copy must be applied exactly once. The replica's versions tell which changes stored has. During a batch they leave a choice,
@@ -35,11 +53,12 @@ func (h history) buildBlock(result []byte, stored replicaBlock, checksumSeed uin
 	if h.isComplete() || !h.hasCopies() {
 		return applyNewest(result, len(h))
 	}
-	isCandidate := func(count int) bool {
-		return count == len(h) || h[count].Checksum == stored.checksum && h[count].HasValuesOf(stored.content)
-	}
 	minCount, count := h.countChangesAfter(stored.maxLSN), h.countChangesAfter(stored.minLSN)
-	for count >= minCount && (!isCandidate(count) || !applyNewest(result, count)) {
+	if count == minCount {
+		return applyNewest(result, count)
+	}
+	isCandidate := h.findCandidates(stored, minCount)
+	for count >= minCount && (!isCandidate[count] || !applyNewest(result, count)) {
 		count--
 	}
 	if count <= minCount {
@@ -49,7 +68,7 @@ func (h history) buildBlock(result []byte, stored replicaBlock, checksumSeed uin
 	replayed, other := bytes.Clone(stored.content), make([]byte, blockSize)
 	for count--; count >= minCount; count-- {
 		h[count].Apply(replayed)
-		if isCandidate(count) && !bytes.Equal(replayed, stored.content) && applyNewest(other, count) && !bytes.Equal(other, result) {
+		if isCandidate[count] && !bytes.Equal(replayed, stored.content) && applyNewest(other, count) && !bytes.Equal(other, result) {
 			return false
 		}
 	}

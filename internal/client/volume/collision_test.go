@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta/deltatest"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // These tests change content without a change of its checksum.
@@ -66,20 +67,52 @@ func TestBlockIsBuiltOnEveryVersionOfAnUnfinishedBatch(t *testing.T) {
 	}
 }
 
-// The delta exchanges two fields by copies, so a second application restores the checksum, but not the content.
-func TestBlockOfAnUncertainVersionIsRefused(t *testing.T) {
-	const first, second = deltatest.FieldOffset + 4, deltatest.FieldOffset + deltatest.FieldSize - 4
+// The second commit undoes all of the first but its change of the fields, so the last version has the checksum of the first.
+func TestBlockOfAnUnfinishedBatchIsIdentifiedByEarlierValues(t *testing.T) {
+	original := generateBytes(1, blockSize)
+	deltatest.SetCollidingFields(original[deltatest.FieldOffset:], 1)
+	expected := bytes.Clone(original)
+	deltatest.SetCollidingFields(expected[deltatest.FieldOffset:], 2)
+	shifted := bytes.Clone(expected)
+	shiftBytes(shifted)
+	versions := [][]byte{original, shifted, expected}
+	for lsn, content := range versions {
+		result := make([]byte, blockSize)
+		require.True(t, buildHistory(t, versions).buildBlock(result, replicaBlock{content, delta.ComputeChecksum(0, 0, content), 0, 2}, 0), "LSN %d", lsn)
+		require.Equal(t, expected, result)
+	}
+}
+
+const firstFieldValue, secondFieldValue = deltatest.FieldOffset + 4, deltatest.FieldOffset + deltatest.FieldSize - 4
+
+// buildExchange returns a delta that exchanges two fields by copies, so a second application restores the checksum, but not the content.
+// stored may be the block before or after it.
+func buildExchange() (changes history, stored replicaBlock) {
 	previous := generateBytes(1, blockSize)
 	deltatest.SetCollidingFields(previous[deltatest.FieldOffset:], 1)
 	checksum := delta.ComputeChecksum(0, 0, previous)
 	ranges := []byte{0, 1}
-	for _, field := range []uint64{first, 0, 4, second, second - first - 4, 0, 4, first} {
+	for _, field := range []uint64{firstFieldValue, 0, 4, secondFieldValue, secondFieldValue - firstFieldValue - 4, 0, 4, firstFieldValue} {
 		ranges = binary.AppendUvarint(ranges, field)
 	}
-	changes, result := history{{Block: delta.Block{Checksum: checksum, Ranges: ranges}, lsn: 1}}, make([]byte, blockSize)
-	require.False(t, changes.buildBlock(result, replicaBlock{previous, checksum, 0, 1}, 0))
-	require.True(t, changes.buildBlock(result, replicaBlock{previous, checksum, 0, 0}, 0))
-	require.Equal(t, previous[second:][:4], result[first:][:4])
+	return history{{Block: delta.Block{Checksum: checksum, Ranges: ranges}, lsn: 1}}, replicaBlock{previous, checksum, 0, 1}
+}
+
+func TestBlockOfAnUncertainVersionIsRefused(t *testing.T) {
+	changes, stored := buildExchange()
+	result := make([]byte, blockSize)
+	require.False(t, changes.buildBlock(result, stored, 0))
+	stored.maxLSN = 0
+	require.True(t, changes.buildBlock(result, stored, 0))
+	require.Equal(t, stored.content[secondFieldValue:][:4], result[firstFieldValue:][:4])
+}
+
+func TestKnownBugChosenRowsMakeABlockUnreadable(t *testing.T) {
+	var err error
+	if changes, stored := buildExchange(); !changes.buildBlock(make([]byte, blockSize), stored, 0) {
+		err = ErrCorrupt
+	}
+	knownbug.ExpectFailure(t, "a read cannot tell which version an unfinished batch has left in a block", err)
 }
 
 // collidingOffset is that of the fields of generateCollidingBlocks.

@@ -20,17 +20,6 @@ func (b Block) HasCopies() bool {
 	return len(b.Ranges) >= len(copyMarker) && string(b.Ranges[:len(copyMarker)]) == copyMarker
 }
 
-// HasValuesOf reports whether content has the bytes of each range of b that is no copy, as it has after Apply.
-func (b Block) HasValuesOf(content []byte) bool {
-	for decoder := b.newDecoder(); decoder.decodeRange(); {
-		actual := content[decoder.start:decoder.end]
-		if decoder.data != nil && !bytes.Equal(actual, decoder.data) || decoder.data == nil && !decoder.isCopy() && bytes.Count(actual, []byte{0}) < len(actual) {
-			return false
-		}
-	}
-	return true
-}
-
 // AppendDifferenceWithCopies is AppendDifference that encodes bytes which have moved a short distance as copies.
 func AppendDifferenceWithCopies(dst []byte, index, checksum uint64, previous, content []byte) []byte {
 	encoder := startBlock(dst, index, checksum)
