@@ -1,12 +1,10 @@
 package sharing_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -14,23 +12,29 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-func TestKnownBugAddressLimitOfAgentRefusesWorker(t *testing.T) {
-	t.Parallel()
-	host := harness.StartCluster(t, "--monitors", "1").NewHost()
-	host.StartClient(harness.Extension, "orders?share=host").MustExecute("CREATE TABLE item(id)")
+// limitAgent leaves the agent of host freeSize bytes of address space.
+func limitAgent(t *testing.T, host *harness.Host, freeSize uint64) {
+	t.Helper()
 	memoryStatus, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", host.FindAgent()))
 	require.NoError(t, err)
 	var pageCount uint64
 	_, err = fmt.Sscan(string(memoryStatus), &pageCount)
 	require.NoError(t, err)
-	limit := pageCount*uint64(os.Getpagesize()) + 2<<30
+	limit := pageCount*uint64(os.Getpagesize()) + freeSize
 	require.NoError(t, unix.Prlimit(host.FindAgent(), unix.RLIMIT_AS, &unix.Rlimit{Cur: limit, Max: limit}, nil))
-	if _, err = host.StartClient(harness.Extension, "orders?share=host").Execute(selectItems); err != nil {
-		require.ErrorContains(t, err, "picket-session")
+}
+
+func TestAgentUnderAddressLimitServesFurtherWorkers(t *testing.T) {
+	t.Parallel()
+	host := harness.StartCluster(t, "--monitors", "1").NewHost()
+	host.StartClient(harness.Extension, "orders?share=host").MustExecute("CREATE TABLE item(id)")
+	limitAgent(t, host, 2<<30)
+	for index := range 3 {
+		host.StartClient(harness.Extension, "orders?share=host").MustExecute(insertItem(index))
 	}
-	knownbug.ExpectFailure(t, "an agent with 2 GiB of free address space refuses a worker", err)
 }
 
 // The lease lasts for 1 s after the close, so the test repeats a round in which the other server's open has come later.
@@ -53,7 +57,7 @@ func TestKnownBugLeaseOfClosedDatabaseRefusesOpen(t *testing.T) {
 }
 
 // The agent has the lease for one configuration, and both other workers use a second one.
-func TestKnownBugOpenWaitsForLockTimeoutOfOtherWorker(t *testing.T) {
+func TestOpenHasItsOwnLockTimeoutBesideAnotherConfiguration(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
 	host := cluster.NewHost()
@@ -70,23 +74,8 @@ func TestKnownBugOpenWaitsForLockTimeoutOfOtherWorker(t *testing.T) {
 	}
 	waitForFirstOpen := startStatements(host.StartClient(harness.Extension, "orders?share=host&lock_timeout=1m"), selectItems)
 	waitForFlag(t, "the first open has started", hasOpenStarted.Load)
-	secondWorker, secondResult := host.StartClient(harness.Extension, "orders?share=host&lock_timeout=0s"), make(chan error, 1)
-	go func() {
-		_, err := secondWorker.Execute(selectItems)
-		secondResult <- err
-	}()
-	var violation error
-	select {
-	case err := <-secondResult:
-		require.ErrorContains(t, err, "locked")
-	case <-time.After(2 * time.Second):
-		violation = errors.New("an open with lock_timeout=0s has no result after 2 s")
-	}
+	expectError(t, host.StartClient(harness.Extension, "orders?share=host&lock_timeout=0s"), sqlclient.CodeBusy, "locked", selectItems)
 	owner.MustClose()
 	_, err := waitForFirstOpen()
-	require.NoError(t, err)
-	if violation != nil {
-		t.Logf("result of the second open after the close: %v", <-secondResult)
-	}
-	knownbug.ExpectFailure(t, "an open waits for another worker's lock_timeout if the agent has the lease for another configuration", violation)
+	require.NoError(t, err, "the first open has still been waiting")
 }

@@ -58,7 +58,10 @@ func (s *session) dispatchRequests() error {
 		}
 		index := number - 1
 		indexes = append(indexes, index)
-		number = s.memory.Channels[index/engineabi.RequestsPerChannel].Requests[index%engineabi.RequestsPerChannel].Next.Load()
+		if err := s.memory.mapChannel(index / engineabi.RequestsPerChannel); err != nil {
+			return err
+		}
+		number = s.memory.channels[index/engineabi.RequestsPerChannel].Requests[index%engineabi.RequestsPerChannel].Next.Load()
 	}
 	for _, index := range slices.Backward(indexes) {
 		if !s.getChannel(index / engineabi.RequestsPerChannel).startRequest(index % engineabi.RequestsPerChannel) {
@@ -70,7 +73,7 @@ func (s *session) dispatchRequests() error {
 
 func (s *session) getChannel(index uint32) *channel {
 	for channels := *s.channels.Load(); len(channels) <= int(index); channels = *s.channels.Load() {
-		added := &channel{session: s, index: uint32(len(channels)), memory: &s.memory.Channels[len(channels)]}
+		added := &channel{session: s, index: uint32(len(channels)), memory: s.memory.channels[len(channels)]}
 		added.handle.Store(noHandle)
 		s.channels.Store(new(append(channels, added)))
 	}

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +18,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
-	"github.com/pumice-fleetworks/picket/internal/platform/sharedmemory"
 )
 
 // session serves the connections of one worker that have the same configuration.
@@ -39,8 +37,7 @@ type session struct {
 	// credentialPaths names the files that the worker presents.
 	credentialPaths config.Credentials
 
-	region        sharedmemory.Region
-	memory        *engineabi.SessionMemory
+	memory        *sessionMemory
 	notifications *os.File
 	// channels is replaced when it grows. Only dispatchRequests does that.
 	channels atomic.Pointer[[]*channel]
@@ -86,13 +83,12 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 		return nil, fmt.Errorf("create an eventfd: %w", err)
 	}
 	s.notifications = os.NewFile(uintptr(descriptor), "eventfd")
-	if s.region, err = sharedmemory.Create("picket-session", int(unsafe.Sizeof(*s.memory))); err != nil {
+	if s.memory, err = createSessionMemory(); err != nil {
 		return nil, errors.Join(err, s.notifications.Close())
 	}
 	if s.losses, err = createLossFile(directory); err != nil {
-		return nil, errors.Join(err, s.notifications.Close(), s.region.Close())
+		return nil, errors.Join(err, s.notifications.Close(), s.memory.closeRegions())
 	}
-	s.memory = sharedmemory.GetValue[engineabi.SessionMemory](s.region, 0)
 	for operation := range engineabi.OperationCount {
 		s.memory.State.ErrorCodes[operation] = int32(engine.GetErrorCode(operation))
 	}
@@ -104,7 +100,7 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 func (s *session) freeResources() {
 	s.worker.Close()
 	s.lowerStatus(engineabi.SessionClosed)
-	if err := errors.Join(s.notifications.Close(), s.region.Close(), s.losses.closeFile()); err != nil {
+	if err := errors.Join(s.notifications.Close(), s.memory.closeRegions(), s.losses.closeFile()); err != nil {
 		engine.GetLogger().Warn("cannot free a session", "error", err)
 	}
 }
@@ -143,7 +139,7 @@ func (s *session) serveRequests() {
 	cacheFile, indexOffset := s.cache.GetFile()
 	info, err := cacheFile.Stat()
 	if err == nil {
-		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.region.File, s.notifications, cacheFile, s.losses.File)
+		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.memory.regions[0].File, s.notifications, cacheFile, s.losses.File)
 	}
 	if err != nil {
 		s.cancel(err)
@@ -183,7 +179,7 @@ func (s *session) watchCredentials() {
 
 // watchWorker returns nil at the end of the session, or the reason to end it. It counts ticks, so a pause of the agent itself revokes nobody.
 func (s *session) watchWorker() error {
-	state, ticks := &s.memory.State, time.Tick(heartbeatInterval)
+	state, ticks := s.memory.State, time.Tick(heartbeatInterval)
 	var heartbeatCount uint32
 	var silence time.Duration
 	for !s.IsEnding() {

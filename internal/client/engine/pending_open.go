@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -25,7 +27,7 @@ func (d *Database) hasOpenEnded() bool {
 func (d *Database) isOpened() bool { return d.hasOpenEnded() && d.openError == nil }
 
 // awaitPendingOpen returns nil when another connection's open of d has ended, or is sure to end in time. From lockTimeout
-// after startTime on, it fails if that open is waiting for another process. A nil lockTimeout is the default one.
+// after startTime on, it fails if that open is waiting for another process or configuration. A nil lockTimeout is the default one.
 func (d *Database) awaitPendingOpen(ctx context.Context, lockTimeout *time.Duration, startTime time.Time) error {
 	manager := d.key.manager
 	if d.hasOpenEnded() || lockTimeout == nil && !d.hasLockTimeout {
@@ -51,10 +53,17 @@ func (d *Database) awaitPendingOpen(ctx context.Context, lockTimeout *time.Durat
 			return nil
 		case err != nil:
 			return err
-		case locked != nil && (locked.Owner.ProcessID != os.Getpid() || locked.Owner.Host != hostName):
+		case locked != nil && (locked.Owner.ProcessID != os.Getpid() || locked.Owner.Host != hostName || d.isLockedByOtherManager(locked)):
 			return locked
 		}
 	}
+}
+
+// isLockedByOtherManager reports whether this process has the lease in locked for another configuration.
+func (d *Database) isLockedByOtherManager(locked *quorum.LockedError) bool {
+	return slices.ContainsFunc(processRegistry.listOpenedDatabases(), func(other *Database) bool {
+		return other.key.name == d.key.name && other.key.manager != d.key.manager && !other.isReader && other.volume.GetOwnerToken() == locked.Owner.Token
+	})
 }
 
 // addContextError makes err match the error of ctx, if that has ended.

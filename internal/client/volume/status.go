@@ -84,3 +84,6 @@ func (v *Volume) GetStatus() Status {
 	}
 	return status
 }
+
+// GetOwnerToken returns the wire.Owner.Token with which the volume was opened.
+func (v *Volume) GetOwnerToken() uint64 { return v.ownerToken }

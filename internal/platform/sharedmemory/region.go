@@ -18,7 +18,10 @@ type Region struct {
 }
 
 // Create maps a new memory file of size bytes. name appears in /proc/PID/maps.
-func Create(name string, size int) (Region, error) {
+func Create(name string, size int) (Region, error) { return CreatePartlyMapped(name, size, size) }
+
+// CreatePartlyMapped is Create that maps only the first mappedSize bytes.
+func CreatePartlyMapped(name string, size, mappedSize int) (Region, error) {
 	descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return Region{}, fmt.Errorf("create the memory file %s: %w", name, err)
@@ -29,12 +32,21 @@ func Create(name string, size int) (Region, error) {
 		_, err = unix.FcntlInt(uintptr(descriptor), unix.F_ADD_SEALS, unix.F_SEAL_SHRINK|unix.F_SEAL_SEAL)
 	}
 	if err == nil {
-		region.Bytes, err = unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		region.Bytes, err = unix.Mmap(descriptor, 0, mappedSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	}
 	if err != nil {
-		return Region{}, errors.Join(fmt.Errorf("map %d bytes of the memory file %s: %w", size, name, err), region.File.Close())
+		return Region{}, errors.Join(fmt.Errorf("map %d bytes of the memory file %s: %w", mappedSize, name, err), region.File.Close())
 	}
 	return region, nil
+}
+
+// MapRange maps size bytes of r.File from offset on. They start at valueOffset in the result, which has no File.
+func (r Region) MapRange(offset, size int) (mapped Region, valueOffset int, err error) {
+	valueOffset = offset % os.Getpagesize()
+	if mapped.Bytes, err = unix.Mmap(int(r.File.Fd()), int64(offset-valueOffset), valueOffset+size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		err = fmt.Errorf("map %d bytes of the memory file %s: %w", size, r.File.Name(), err)
+	}
+	return mapped, valueOffset, err
 }
 
 // CreatePrivate maps size bytes for this process alone. Unlike a memory file, they can have huge pages by default.
