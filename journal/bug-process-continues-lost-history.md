@@ -84,13 +84,7 @@ each of which ended before its successor started, and a new owner needs one of t
 
 A node's first process is exempt, so a new cluster does not wait. Owners that survive a power loss renew as before.
 
-## Limits
-
-The survivor still reads its own lost commits until its lease ends, while `mode=ro` connections of other processes show the restored state. Reads without a request allow nothing else.
-
-The wait does not stop the owner whose lock is in the snapshot, if it was paused through the survivor's whole ownership. Its renewals must be granted, as after a power loss.
-
-`TestKnownBugSurvivingOwnerReadsBesideRestoredReader` and `TestKnownBugSurvivingOwnerReadsBesideItsPredecessor` show both.
+[Readers and earlier owners](bug-survivor-reads-beside-restored-state.md) wait too.
 
 ## Tests
 

@@ -1,12 +1,13 @@
 package simulation
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func useMinuteLease(changed *settings) { changed.Lease = time.Minute }
@@ -61,30 +62,48 @@ func TestOpenWaitsForNoLeaseInNewClusterOrAfterRollingRestart(t *testing.T) {
 	})
 }
 
-// Read-only connections need no lease, so they show the restored state while the survivor's lease still runs.
-func TestKnownBugSurvivingOwnerReadsBesideRestoredReader(t *testing.T) {
-	runScenarioWith(t, useMinuteLease, func(s *scenario) {
-		survivor, other := s.startOperator(), s.startOperator()
-		defer survivor.Close()
-		defer other.Close()
-		s.commitAsNewOwner(other, "a")
-		restoreServers := s.copyAllServers()
-		owner := s.requireOpen(survivor, survivorDatabaseName)
-		s.commitValues(owner, "b")
-		s.blockMessages(selectTypes("", &wire.Renew{}))
-		restoreServers()
-		reader, err := other.volumes.OpenReader(s.ctx, survivorDatabaseName)
-		s.requireSuccess("open a reader", err)
-		s.requireFirstByte(reader, 'a')
-		s.requireSuccess("close the reader", reader.Close(s.ctx))
-		knownbug.ExpectFailure(t, "an owner that survives a restore reads its lost commits", checkEqual(owner.CheckLease() != nil, true))
-		survivor.client.Close()
-		_ = owner.Close(s.ctx) // Its client has ended.
-	})
+// Read-only connections need no lease, and must not show the restored state while the survivor's lease still runs.
+func TestReaderAfterRestoreWaitsForSurvivingOwner(t *testing.T) {
+	for name, test := range map[string]struct{ exists, isOpenBeforeRestore bool }{
+		"new reader": {true, false}, "surviving reader": {true, true}, "unknown name": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, useMinuteLease, func(s *scenario) {
+				survivor, other := s.startOperator(), s.startOperator()
+				defer survivor.Close()
+				defer other.Close()
+				openReader := sync.OnceValues(func() (*volume.Volume, error) { return other.volumes.OpenReader(s.ctx, survivorDatabaseName) })
+				if test.exists {
+					s.commitAsNewOwner(other, "a")
+				}
+				restoreServers := s.copyAllServers()
+				owner := s.requireOpen(survivor, survivorDatabaseName)
+				s.commitValues(owner, "b")
+				if test.isOpenBeforeRestore {
+					reader, err := openReader()
+					s.requireSuccess("open a reader", err)
+					s.requireFirstByte(reader, 'b')
+				}
+				s.blockMessages(selectTypes("", &wire.Renew{}))
+				restoreServers()
+				if reader, err := openReader(); test.exists {
+					s.requireSuccess("open a reader", err)
+					s.requireFirstByte(reader, 'a')
+					s.requireSuccess("close the reader", reader.Close(s.ctx))
+				} else {
+					s.requireError("open a reader", err, quorum.ErrNotFound)
+				}
+				mayRead := owner.CheckLease() == nil
+				survivor.client.Close()
+				_ = owner.Close(s.ctx) // Its client has ended.
+				s.requireEqual("the surviving owner reads beside a reader of the restored state", mayRead, false)
+			})
+		})
+	}
 }
 
 // The restored disks have the lock of an owner that was cut off for the survivor's whole ownership. It renews as after a power loss.
-func TestKnownBugSurvivingOwnerReadsBesideItsPredecessor(t *testing.T) {
+func TestPredecessorAfterRestoreWaitsForSurvivingOwner(t *testing.T) {
 	runScenarioWith(t, useMinuteLease, func(s *scenario) {
 		predecessor := s.openOn(memberLetters)
 		predecessor.requireCommit(0, "restored")
@@ -96,9 +115,24 @@ func TestKnownBugSurvivingOwnerReadsBesideItsPredecessor(t *testing.T) {
 		restoreServers()
 		unblock()
 		time.Sleep(registrationDelay)
-		hasTwoOwners := commitBlock(predecessor.volume, 'X') == nil && survivor.volume.CheckLease() == nil
-		knownbug.ExpectFailure(t, "an owner that survives a restore reads its lost commits", checkEqual(hasTwoOwners, false))
+		err := commitBlock(predecessor.volume, 'X')
+		mayRead := survivor.volume.CheckLease() == nil
 		predecessor.client.killProcess()
 		survivor.client.killProcess()
+		s.requireSuccess("commit of the predecessor", err)
+		s.requireEqual("the surviving owner reads beside its predecessor", mayRead, false)
+	})
+}
+
+// No other owner can have followed one whose term has lasted until the restart.
+func TestOwnerWithValidTermWaitsForNoUnknownLease(t *testing.T) {
+	runScenarioWith(t, useMinuteLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		owner.requireCommit(0, "before")
+		restartTime := time.Now()
+		s.copyAllServers()()
+		owner.requireCommit(0, "after")
+		s.requireEqual("the commit has waited for a lease", time.Since(restartTime) >= s.Lease, false)
+		s.requireSuccess("close", owner.closeSession())
 	})
 }

@@ -25,15 +25,15 @@ func (l *Lease) RetryTransfer(ctx context.Context, nodes []placement.NodeID, siz
 
 // CheckLease returns nil while no other owner can have opened the database.
 // After a lapse it waits up to timing.LeaseWaitTimeout for a renewal. If the grant of a
-// contender that has not written prevents that, it waits up to one lease longer.
+// contender that has not written, or of an owner that restarted members may have forgotten, prevents that, it waits up to one lease longer.
 // If restarted members have ended the term early, it waits for their votes until timing.OperationTimeout after that.
 func (l *Lease) CheckLease() error {
 	if err := l.getSettledError(); err != nil || l.hasValidTerm() {
 		return err
 	}
 	err := l.awaitLease(max(timing.LeaseWaitTimeout, time.Until(l.state.Load().restartWaitEnd).Round(time.Millisecond)))
-	if grantEnd := l.state.Load().foreignGrantEnd; !grantEnd.IsZero() && errors.Is(err, cluster.ErrUnavailable) {
-		if remaining := time.Until(grantEnd) + timing.LeaseWaitTimeout; remaining > 0 {
+	if s := l.state.Load(); errors.Is(err, cluster.ErrUnavailable) {
+		if remaining := max(time.Until(s.foreignGrantEnd), time.Until(s.unknownLeaseEnd)) + timing.LeaseWaitTimeout; remaining > 0 {
 			return l.awaitLease(min(remaining, l.Client.GetView().LeaseDuration))
 		}
 	}

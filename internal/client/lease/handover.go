@@ -117,7 +117,8 @@ func (l *Lease) HandOver(ctx context.Context) (hasFailed bool) {
 	previous := l.updateState(func(s *state) {
 		if !s.isAcquiring {
 			s.releasedEpoch, s.releasedToken, s.token = s.epoch, s.getToken(s.epoch), l.nextToken.Load()
-			s.term.deadline, s.foreignGrantEnd, s.isAcquiring = 0, time.Now().Add(timing.HandoverGracePeriod), true
+			s.term.deadline, s.grantedDeadline = 0, 0
+			s.foreignGrantEnd, s.isAcquiring = time.Now().Add(timing.HandoverGracePeriod), true
 		}
 	})
 	if previous.isAcquiring {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
@@ -75,7 +76,7 @@ func (l *Lease) verifyResponders(ctx context.Context, view *cluster.View, respon
 
 // startVerification makes one attempt of verifyHistory in the background, unless one is running.
 func (l *Lease) startVerification() {
-	if l.GetFailure() != nil || l.isVerifying.Swap(true) {
+	if s := l.state.Load(); s.failure != nil || time.Now().Before(s.unknownLeaseEnd) || l.isVerifying.Swap(true) {
 		return
 	}
 	l.Client.StartBackground(func() {
@@ -119,6 +120,9 @@ func (l *Lease) verifyHistory(ctx context.Context, view *cluster.View) error {
 		if err := l.verifyLastCommit(ctx, view, states, committed, inFlight); err != nil {
 			return err
 		}
+	}
+	if err := l.checkNoUnknownSuccessor(view, states); err != nil {
+		return err
 	}
 	l.verificationCount.Add(1)
 	l.verifiedProcesses.Store(term.listProcesses(responses...))

@@ -15,6 +15,8 @@ import (
 type state struct {
 	epoch uint64
 	term  Term
+	// grantedDeadline is the deadline of term before any suspendTerm.
+	grantedDeadline time.Duration
 	// releasedEpoch is the last epoch that HandOver has released, or 0. The members refuse its token for good, and a
 	// late release must not end a later lease. So releasedToken belongs to the epochs up to that one, and token to the others.
 	releasedEpoch, releasedToken, token uint64
@@ -36,6 +38,8 @@ type state struct {
 	foreignGrantEnd time.Time
 	// restartWaitEnd is until when operations wait for the restarted members that have ended the term, or zero.
 	restartWaitEnd time.Time
+	// unknownLeaseEnd is until when checkNoUnknownSuccessor has last failed, or zero.
+	unknownLeaseEnd time.Time
 }
 
 // Term is what the sender of a lease request gains if a majority of the home group grants it.
@@ -74,7 +78,8 @@ func (s *state) getToken(epoch uint64) uint64 {
 // extendTerm records that a majority has granted the request of term.
 func (s *state) extendTerm(term Term) {
 	if !s.isReleased() {
-		s.term, s.needsRenewal, s.restartWaitEnd = term, false, time.Time{}
+		s.term, s.grantedDeadline, s.needsRenewal = term, term.deadline, false
+		s.restartWaitEnd, s.unknownLeaseEnd = time.Time{}, time.Time{}
 	}
 }
 

@@ -108,6 +108,9 @@ func (p *Progress) probeHome(ctx context.Context, readerLease *lease.Lease, expe
 	}
 	err = probes.AwaitSuccesses(ctx, view.Groups[readerLease.HomeGroup].CountMajority())
 	reader.groups[0].responses = probes.Successes
+	if err == nil {
+		p.RemainingUnknownLease = lease.GetRemainingUnknownLease(reader.listHomeStates())
+	}
 	return reader, probes, err
 }
 

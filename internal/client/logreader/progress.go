@@ -11,6 +11,8 @@ import (
 type Progress struct {
 	// ReportsEveryTakeover makes FollowLog report an abandoned takeover even if it could omit the last record.
 	ReportsEveryTakeover bool
+	// RemainingUnknownLease is that of the last majority of the home group that has answered a reader without a seal.
+	RemainingUnknownLease time.Duration
 
 	loader *Loader
 	name   string

@@ -38,6 +38,9 @@ func (c *Client) DescribeDatabase(ctx context.Context, name string) (wire.LockSt
 			err := collector.AwaitSuccesses(ctx, view.GetLogGroup(address).CountMajority())
 			states := lease.ListStates(collector.Successes)
 			merged = mergeGroupState(merged, lease.MergeStates(states), address.Group)
+			if address.Group == placement.HomeGroup {
+				merged.RemainingUnknownLease = lease.GetRemainingUnknownLease(states)
+			}
 			for _, state := range states {
 				merged.Floors = wire.MergeFloors(merged.Floors, state.Floors)
 			}

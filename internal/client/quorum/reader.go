@@ -32,14 +32,14 @@ type Reader struct {
 // OpenReader returns a reader of an existing database.
 func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 	state, err := c.DescribeDatabase(ctx, name)
-	mayBeDiscarded := errors.Is(err, ErrNotFound) && max(state.Last.LSN, state.RequiredLSN) > state.Checkpoint.LSN
-	if err != nil && !mayBeDiscarded {
+	// Only a minority may have the deletion, or an owner that has survived a restore may still read the database.
+	mayExist := errors.Is(err, ErrNotFound) && (max(state.Last.LSN, state.RequiredLSN) > state.Checkpoint.LSN || state.RemainingUnknownLease > 0)
+	if err != nil && !mayExist {
 		return nil, err
 	}
 	r := &Reader{pinnedLog: pinnedLog{client: c.cluster, name: name, lease: c.leases.NewLease(name, false), loader: c.logLoader}}
 	r.access.period = &c.access
-	if mayBeDiscarded {
-		// Only a minority may have the deletion.
+	if mayExist {
 		if _, err := r.BeginRead(ctx); err != nil {
 			return nil, err
 		}
@@ -64,12 +64,17 @@ func (r *Reader) GetStatus() SessionStatus {
 func (r *Reader) GetReadDeadline() *observable.Integer[int64] { return &r.readDeadline }
 
 // BeginRead returns a log with every commit that was acknowledged before the call, and keeps that version readable until EndRead.
+// After a restart of most of the home group, it waits for up to one lease.
 func (r *Reader) BeginRead(ctx context.Context) (*Recovery, error) {
 	access := r.access.period.getContext()
 	start := readStart{Reader: r, known: r.getLog(), progress: r.loader.NewProgress(r.name)}
-	err := r.client.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
+	err := r.retryAfterUnknownLease(ctx, func(ctx context.Context, view *cluster.View) error {
 		start.discardLostLog(view)
 		err := start.runAttempt(ctx, view)
+		if remaining := start.progress.RemainingUnknownLease; remaining > 0 && (err == nil || errors.Is(err, ErrNotFound)) {
+			r.ReleasePins()
+			err = cluster.MarkPermanent(unknownLeaseError{remaining})
+		}
 		if err == nil {
 			r.startProof(view.Map)
 			r.tracker.Store(view.Tracker)
