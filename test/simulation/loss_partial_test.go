@@ -13,7 +13,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func isShardFile(path string) bool {
@@ -47,30 +46,35 @@ func (s *scenario) restoreFiles(destination, source *memdisk.FileSystem, isResto
 	}
 }
 
+// requireRefusalOfParts starts holder with the files of lostDisk that match each of patterns, and then on its current disk.
+func (s *scenario) requireRefusalOfParts(holder *nodeHost, lostDisk *memdisk.FileSystem, patterns ...string) {
+	s.requireSuccess("value before the partial restore", s.checkValueOnA())
+
+	holder.cutPower()
+	currentDisk, _ := holder.snapshotDisk()
+	for _, pattern := range patterns {
+		mixedDisk := currentDisk.Clone()
+		s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile(pattern).MatchString)
+		holder.replaceDisk(mixedDisk)
+		refusalCount := s.countRefusedStarts(holder)
+		s.requireSuccess("value after the restore of "+pattern, s.checkValueOnA())
+		s.requireEqual("the node refuses the restore of "+pattern, refusalCount > 10, true)
+	}
+
+	holder.replaceDisk(currentDisk)
+	s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
+	s.waitForHealth(status.Healthy)
+}
+
 // One part of A's directory has passed the recovery, and the other has the lost commits.
 func TestPartOfADirectoryFromBeforeALossIsRefused(t *testing.T) {
 	runLossScenarios(t, func(s *scenario, holder *nodeHost, lostDisk *memdisk.FileSystem) {
-		s.requireSuccess("value before the partial restore", s.checkValueOnA())
-
-		holder.cutPower()
-		currentDisk, _ := holder.snapshotDisk()
-		for _, pattern := range []string{"^shards/", "^locks/", "^[^l]"} {
-			mixedDisk := currentDisk.Clone()
-			s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile(pattern).MatchString)
-			holder.replaceDisk(mixedDisk)
-			refusalCount := s.countRefusedStarts(holder)
-			s.requireSuccess("value after the restore of "+pattern, s.checkValueOnA())
-			s.requireEqual("the node refuses the restore of "+pattern, refusalCount > 10, true)
-		}
-
-		holder.replaceDisk(currentDisk)
-		s.requireEqual("refused starts on the current disk", s.countRefusedStarts(holder), 0)
-		s.waitForHealth(status.Healthy)
+		s.requireRefusalOfParts(holder, lostDisk, "^shards/", "^locks/", "^[^l]")
 	})
 }
 
 // The operator omits accept-old-disk, so the lost and the current history have one recovery ID.
-func TestKnownBugShardsOfALostHistoryAreAccepted(t *testing.T) {
+func TestPartOfADirectoryFromALostHistoryIsRefused(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.createStripes()
 		holder, restoreServers := s.getMember('A'), s.copyServers(memberLetters)
@@ -80,13 +84,6 @@ func TestKnownBugShardsOfALostHistoryAreAccepted(t *testing.T) {
 		lostDisk, _ := holder.snapshotDisk()
 		restoreServers()
 		s.commitInNewProcess("N")
-		s.requireSuccess("value before the partial restore", s.checkValueOnA())
-
-		holder.cutPower()
-		mixedDisk, _ := holder.snapshotDisk()
-		s.restoreFiles(mixedDisk, lostDisk, regexp.MustCompile("^shards/").MatchString)
-		holder.replaceDisk(mixedDisk)
-		s.countRefusedStarts(holder)
-		knownbug.ExpectFailure(t, "a node accepts the shards of a lost history", s.checkValueOnA())
+		s.requireRefusalOfParts(holder, lostDisk, "^shards/", "^shards/files/", "^locks/")
 	})
 }

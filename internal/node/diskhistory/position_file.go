@@ -164,7 +164,11 @@ func (t *Tracker) AwaitFirstWrite(ctx context.Context) bool {
 // the report of a write is what shows, after a restore of the monitors, that they have lost the write.
 func (t *Tracker) RunStores(ctx context.Context, logger *slog.Logger) {
 	for updateTime := time.Now(); t.AwaitFirstWrite(ctx); {
+		position := t.current.Load().GetPosition()
 		err := t.StorePosition()
+		if err == nil {
+			err = t.storePositionMarkers(position)
+		}
 		if err == nil && time.Since(updateTime) >= servertiming.PositionFileInterval {
 			updateTime, err = time.Now(), t.updateFile()
 		}

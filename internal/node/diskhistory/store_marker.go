@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 // A store marker ties one directory to the position file. Without it, shards/ from before a recovery would serve its lost
@@ -24,6 +25,8 @@ const (
 	// markedDirectoryName is an empty directory beside a marker. It tells a store that has lost its marker from one of an earlier release.
 	markedDirectoryName = markerPrefix + "marked"
 )
+
+const mixedDirectoryAdvice = "restore the whole directory, or start the node on an empty one"
 
 // ListStoreDirectories returns every directory below the data directory in which a node creates files.
 func ListStoreDirectories() []string {
@@ -40,6 +43,9 @@ type storeDirectory struct {
 	path string
 	// markerNames can have several elements after a snapshot has been copied over a later directory.
 	markerNames []string
+	// positionNames is markerNames for the position markers, and initialPositions has their values at the start.
+	positionNames    []string
+	initialPositions []placement.HistoryPosition
 }
 
 // readStoreDirectory also returns the recovery IDs of each marker.
@@ -56,6 +62,12 @@ func readStoreDirectory(fileSystem disk.FileSystem, directoryPath string) (store
 		if !IsStoreMarker(name) || name == markedDirectoryName {
 			continue
 		}
+		if strings.HasPrefix(name, positionMarkerPrefix) {
+			if err := store.addPositionMarker(name); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
 		ids := make([]uint64, 2)
 		if _, err := fmt.Sscanf(name, markerFormat, &ids[0], &ids[1]); err != nil {
 			return nil, nil, fmt.Errorf("decode the name of the file %q in %s/: %w", name, directoryPath, err)
@@ -65,23 +77,31 @@ func readStoreDirectory(fileSystem disk.FileSystem, directoryPath string) (store
 	return store, idSets, nil
 }
 
-// storeMarker durably replaces the directory's markers with one.
-func (s *storeDirectory) storeMarker(fileSystem disk.FileSystem, name string) error {
-	if len(s.markerNames) == 0 {
-		if err := cmp.Or(fileSystem.CreateDirectory(s.path), createEmptyFile(fileSystem, path.Join(s.path, name))); err != nil {
+// renameMarkers replaces the empty files names in directoryPath with one, and updates names. The caller flushes the directory.
+func renameMarkers(fileSystem disk.FileSystem, directoryPath string, names *[]string, name string) error {
+	if len(*names) == 0 {
+		if err := cmp.Or(fileSystem.CreateDirectory(directoryPath), createEmptyFile(fileSystem, path.Join(directoryPath, name))); err != nil {
 			return err
 		}
-		s.markerNames = []string{name}
+		*names = []string{name}
 	}
-	for index, previousName := range s.markerNames {
+	for index, previousName := range *names {
 		if previousName != name {
-			if err := fileSystem.RenameFile(path.Join(s.path, previousName), path.Join(s.path, name)); err != nil {
+			if err := fileSystem.RenameFile(path.Join(directoryPath, previousName), path.Join(directoryPath, name)); err != nil {
 				return err
 			}
-			s.markerNames[index] = name
+			(*names)[index] = name
 		}
 	}
-	s.markerNames = s.markerNames[:1]
+	*names = (*names)[:1]
+	return nil
+}
+
+// storeMarker durably replaces the directory's markers with one.
+func (s *storeDirectory) storeMarker(fileSystem disk.FileSystem, name string) error {
+	if err := renameMarkers(fileSystem, s.path, &s.markerNames, name); err != nil {
+		return err
+	}
 	return cmp.Or(fileSystem.SyncDirectory(s.path), fileSystem.CreateDirectory(path.Join(s.path, markedDirectoryName)))
 }
 
@@ -105,8 +125,8 @@ func (t *Tracker) claimStores(sharedIDs []uint64) (uint64, error) {
 		for _, ids := range idSets {
 			sharedIDs = slices.DeleteFunc(ids, func(id uint64) bool { return sharedIDs != nil && !slices.Contains(sharedIDs, id) })
 			if len(sharedIDs) == 0 {
-				return 0, fmt.Errorf("%w: %s/ and another part of it are from different disks, or from before and after a `picket node abandon` or `accept-old-disk`; "+
-					"restore the whole directory, or start the node on an empty one", ErrLostHistory, directoryPath)
+				return 0, fmt.Errorf("%w: %s/ and another part of it are from different disks, or from before and after a `picket node abandon` or `accept-old-disk`; %s",
+					ErrLostHistory, directoryPath, mixedDirectoryAdvice)
 			}
 		}
 		t.stores = append(t.stores, store)

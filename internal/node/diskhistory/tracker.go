@@ -2,6 +2,7 @@
 package diskhistory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync"
@@ -65,11 +66,13 @@ type Tracker struct {
 	holdTime time.Time
 	isHeld   bool
 
-	// storeLock is held while the position file is renamed. It guards fileName and stores.
+	// storeLock is held while the position file is renamed. It guards fileName and the markerNames of stores.
 	storeLock chan struct{}
 	fileName  string
 	stores    []*storeDirectory
 	stored    atomic.Pointer[storedPosition]
+	// markedPosition is the last argument with which storePositionMarkers has succeeded.
+	markedPosition placement.HistoryPosition
 }
 
 // GetState returns the current state.
@@ -101,7 +104,7 @@ func (t *Tracker) Join(history *placement.History) error {
 	if !history.CoversPosition(position) {
 		return fmt.Errorf("%w: the data directory is at position %v, and the monitors are at %v", placement.ErrHistoryConflict, position, history.GetPosition())
 	}
-	if err := t.checkRecoveries(history); err != nil {
+	if err := cmp.Or(t.checkRecoveries(history), t.checkStorePositions(history)); err != nil {
 		return err
 	}
 	t.current.Store(history)
