@@ -41,6 +41,8 @@ A record grows by about 32 bytes, also in the backup. A commit copies one block 
 
 A snapshot from the middle of a `COMMIT`, after its nonce, makes both copies report that one commit. A deletion has no blocks, so both copies can report the same one.
 
+No fix exists for the commit. Whatever the client checks last, a snapshot can fall between that check and the return from `COMMIT`. Both copies then return success without a further message or read.
+
 ## Tests
 
 `TestRegressionEqualCommitOfCloneIsRefused` in the simulation, and `TestEqualCommitsOfClonesHaveDifferentPayloads` in `internal/client/volume`. The programs were not run from a memory snapshot again.

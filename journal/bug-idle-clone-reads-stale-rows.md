@@ -22,6 +22,8 @@ A renewal grows by one integer for each lease, and by a claim for each member of
 ## What remains
 
 A read sends no message, so the idle copy reads the old rows until its next renewal: 2 to 3.3 s by default.
+No protocol without a round trip in each read transaction avoids that: until a message arrives, the copy is in the state of an owner that has no clone, which must answer.
+The hypervisor's [generation counter](bug-resumed-node-votes.md) could end the lease of a resumed copy, but the original machine gets no signal, and can be the idle one.
 The lease does not depend on the group of a moved log. A copy that reaches its home group, but no holder of the record, learns of it from the next checkpoint.
 
 ## Test

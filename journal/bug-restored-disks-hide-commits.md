@@ -26,11 +26,11 @@ Two changes would tell them apart, and each breaks another promise:
 
 **Every machine.** If the nodes and the monitors all return to one moment, the cluster is in a state that it has really had, and in which it had to answer. The same holds for the running machines while every witness with a current disk is down.
 
-**A snapshot with memory.** A resumed process is in a state that it has really had, and cannot tell the restore from a pause, after which it must vote without a monitor. It stops at the first heartbeat reply with a later position. This case was not reproduced.
+**A snapshot with memory.** Only [the hypervisor](bug-resumed-node-votes.md) can tell the restore from a pause.
 
 ## A holder that returns
 
-A holder that has witnessed the lost positions [is refused, or exposes the old disks](bug-returning-node-overrides-restored-cluster.md), with [exceptions](bug-returning-node-overrides-restored-cluster.md#what-remains). Any other can only report the loss.
+A holder that has witnessed the lost positions [is refused, or exposes the old disks](bug-returning-node-overrides-restored-cluster.md), with [exceptions](bug-returning-node-overrides-restored-cluster.md#what-remains). Any other [compares its logs](bug-returning-node-with-unreported-writes.md) with what the restarted members have found, and otherwise can only report the loss.
 
 A record with a successor was committed. If a catch-up or an anti-entropy pass finds another record chosen at its LSN, the node logs the database's name, counts `diverged_logs`, and `picket status` warns.
 That needs two lost records, since a single one cannot be told from a commit that failed. It also needs the log: a later checkpoint removes the evidence.

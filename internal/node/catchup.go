@@ -58,6 +58,7 @@ func (n *Node) finishCatchUp(clusterMap *placement.Map, index placement.GroupInd
 		g.AssumeLeases(n.options.Clock() + clusterMap.LeaseDuration)
 	}
 	g.FinishCatchUp(generation, n.options.Clock())
+	g.initialCommits = catchup.InitialCommits{}
 	channels.Notify(n.heartbeatRequest)
 	return nil
 }
@@ -74,7 +75,7 @@ func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awai
 	}
 	firstPages = append(firstPages, n.fetchMissingVoters(clusterMap, &request, firstPages)...)
 	n.assumeUnknownLeases(clusterMap, row, firstPages)
-	isComplete, err := n.copyGroup(clusterMap, request, firstPages)
+	isComplete, err := n.copyGroup(clusterMap, request, firstPages, isResuming)
 	if generation = row.Generation; isResuming || !isComplete {
 		generation = n.locks.GetCatchUpGeneration(row.Index)
 	}

@@ -131,6 +131,7 @@ func (n *Node) installMap(update *placement.Update) error {
 	n.clusterMap.Store(clusterMap)
 	if self != nil && self.BootID == n.bootID && !n.isRegistered.Load() {
 		n.disk.RecordRegistration(self)
+		n.registrationTime.Store(new(time.Now()))
 		n.isRegistered.Store(true)
 	}
 	channels.Notify(n.mapChanged)

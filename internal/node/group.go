@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/node/acceptor"
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/diskhistory"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -26,6 +27,9 @@ type group struct {
 	isBusy           bool
 	isAntiEntropyDue bool
 	awaitedNodes     []placement.NodeID
+	// initialCommits is nil before the process's first copy, and empty once it has voted.
+	initialCommits catchup.InitialCommits
+	startEnds      catchup.LogEnds
 	// merge is nil until a recovery affects the group.
 	merge *logMerge
 	// incompleteLogs are the databases that the next anti-entropy pass copies although they may have owners.

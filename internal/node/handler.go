@@ -37,6 +37,12 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		c.dropRequest()
 		return
 	}
+	if n.hasResumed() {
+		n.disk.DiscardWatermark()
+		n.options.OnFatalError(ErrResumed)
+		c.queueReply(nil, fmt.Errorf("%w: %s", wire.StatusNotReady, ErrResumed.Error()))
+		return
+	}
 	if err := authorizeRequest(peer, request); err != nil {
 		c.queueReply(nil, err)
 		return
@@ -59,7 +65,7 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 		return
 	}
 	if clusterMap := n.clusterMap.Load(); clusterMap != nil {
-		if err := cmp.Or(checkClientVersion(clusterMap, peer), validateRequest(clusterMap.Layout, request), n.checkRegistration(request)); err != nil {
+		if err := cmp.Or(checkClientVersion(clusterMap, peer), validateRequest(clusterMap.Layout, request), n.checkRegistration(request), n.checkLogsCompared(peer, request)); err != nil {
 			c.queueReply(nil, err)
 			return
 		}

@@ -57,6 +57,7 @@ func (n *Node) newLogCopier(clusterMap *placement.Map, request wire.ListLocks, f
 	if err != nil {
 		return nil, err
 	}
+	n.recordInitialCommits(clusterMap.Layout, request.Group)
 	copies := catchup.Copies{SourceCount: len(firstPages), IntactCount: intactCount, IsLocalBlank: n.checkSource(request.Group) != nil}
 	c := &logCopier{node: n, groupIndex: request.Group, row: clusterMap.Groups[request.Group], lists: lists, copies: copies, listTime: n.options.Clock()}
 	for _, page := range firstPages {
@@ -71,7 +72,7 @@ func (n *Node) newLogCopier(clusterMap *placement.Map, request wire.ListLocks, f
 
 // copyGroup is the copying of a catch-up. The floors come last, because they deny the databases that the node lacks.
 // Unless isComplete, the node has only what its previous process had; see skipCopy.
-func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response) (isComplete bool, err error) {
+func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firstPages []fanout.Response, isResuming bool) (isComplete bool, err error) {
 	row := clusterMap.Groups[request.Group]
 	c, err := n.newLogCopier(clusterMap, request, firstPages, int(row.SourceCount))
 	if err == nil {
@@ -82,11 +83,17 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	}
 	c.isCatchUp, c.fullDiskAction = true, c.selectFullDiskAction(clusterMap)
 	states, floors := commitlog.MergeLockLists(c.lists)
+	if err := n.checkNoLostCommit(row.Index, c.lists); err != nil {
+		return false, err
+	}
 	if err := c.copyDatabases(states); err != nil {
 		return false, err
 	}
 	if err := c.disputeError.Load(); err != nil {
 		return false, *err
+	}
+	if !isResuming {
+		n.recordStartEnds(clusterMap.Layout, row, states)
 	}
 	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, floors)
 }
@@ -237,7 +244,7 @@ func (c *logCopier) recordDispute(name string, union *commitlog.Union, formerInd
 func (c *logCopier) reportDiscardedCommit(name string, union *commitlog.Union) {
 	if lsn, isFound := union.FindDiscardedCommit(); isFound {
 		c.node.counters.divergedLogs.Add(1)
-		c.node.options.Logger.Error("a database has lost commits: it has continued without them, as after a restore of several disks", "database", name, "lsn", lsn)
+		c.node.options.Logger.Error(lostCommitMessage, "database", name, "lsn", lsn)
 	}
 }
 

@@ -55,6 +55,8 @@ type Options struct {
 	EncodeRevocations func(namePrefix string) []byte
 	// WatermarkMemory is that of diskhistory.Options.
 	WatermarkMemory *diskhistory.WatermarkMemory
+	// MachineGeneration changes when the machine is loaded from a snapshot of its memory. It may be nil.
+	MachineGeneration *atomic.Uint64
 	// Seed determines the boot ID. It must differ between processes, restarts included.
 	Seed uint64
 	// SegmentSize is the size of a log file in bytes. 0 selects the default.
@@ -80,6 +82,8 @@ type Node struct {
 	options   Options
 	bootID    uint64
 	startTime time.Time
+	// machineGeneration is the value of options.MachineGeneration at the start.
+	machineGeneration uint64
 	// isFirstProcess says that no earlier process of the node has voted.
 	isFirstProcess atomic.Bool
 	locks          *logstore.Store
@@ -118,6 +122,8 @@ type Node struct {
 
 	// isInitialized is wire.NodeReport.IsInitialized.
 	isInitialized atomic.Bool
+	// registrationTime is set with isRegistered.
+	registrationTime atomic.Pointer[time.Time]
 	// isRegistered is set once clusterMap is at or above the version that registered bootID.
 	isRegistered     atomic.Bool
 	isFetchingMap    atomic.Bool
@@ -179,6 +185,9 @@ func Start(options Options) (*Node, error) {
 		takeoverSlots:    semaphore.NewWeighted(takeoverConcurrency),
 		warningLimiter:   rate.NewLimiter(rate.Every(nodeWarningInterval), 1),
 	}
+	if options.MachineGeneration != nil {
+		n.machineGeneration = options.MachineGeneration.Load()
+	}
 	dataDisk.SetLockStore(locks)
 	if n.mapBackup, err = readMapBackup(options.FileSystem, dataDisk.Tracker); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)
@@ -215,7 +224,9 @@ func (n *Node) Close() error {
 	n.mutex.Unlock()
 	n.tasks.Wait()
 	err := n.locks.Close()
-	if err == nil {
+	if n.hasResumed() {
+		n.disk.DiscardWatermark()
+	} else if err == nil {
 		n.disk.SaveWatermark()
 	}
 	if n.shards != nil {

@@ -110,7 +110,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 		list.Disks, list.WasVoter = n.disk.GetEvidence(), g.WasVoter(row, n.options.ID)
 	}
 	now := n.options.Clock()
-	list.RemainingUnknownLease = g.GetRemainingUnknownLease(now)
+	list.RemainingUnknownLease, list.StartGeneration = g.GetRemainingUnknownLease(now), g.startEnds.Generation
 	for _, database := range n.locks.ListDatabases(request.Group) {
 		name := database.GetName()
 		if name <= request.AfterName || !peer.CanAccess(placement.GetDatabaseName(name)) {
@@ -122,6 +122,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 		}
 		state := g.peekLease(database).getState(now)
 		state.ChunkLSN = database.GetChunkLSN()
+		state.StartLSN = g.startEnds.LSNs[name]
 		list.Locks = append(list.Locks, *state)
 	}
 	return list, nil

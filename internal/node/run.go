@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -30,8 +31,12 @@ const heapGoal = 256 << 20
 // It follows the list of monitors in configPath, the file from which configuration was loaded.
 func Run(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) error {
 	heapgoal.RequestHugePages(heapGoal)
+	machineGeneration, err := mapMachineGeneration(vmClockPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("this node cannot notice that its machine resumes from a snapshot", "error", err)
+	}
 	for {
-		err := runProcess(ctx, configuration, configPath, logger)
+		err := runProcess(ctx, configuration, configPath, machineGeneration, logger)
 		if !errors.Is(err, ErrHistoryChanged) {
 			return err
 		}
@@ -40,7 +45,7 @@ func Run(ctx context.Context, configuration *config.Node, configPath string, log
 }
 
 // runProcess is Run for one boot ID.
-func runProcess(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) (err error) {
+func runProcess(ctx context.Context, configuration *config.Node, configPath string, machineGeneration *atomic.Uint64, logger *slog.Logger) (err error) {
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
 		return err
@@ -72,7 +77,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 	options := Options{
 		ID: configuration.ID, ClusterID: clusterID, Address: configuration.Address, Rack: configuration.Rack,
 		Zone: configuration.Zone, Weight: configuration.Weight,
-		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), Version: release.GetVersion(),
+		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), MachineGeneration: machineGeneration, Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
 		MemorySize: sysmemory.ReadStatus().TotalSize,
 		ShardOptions: shardstore.Options{

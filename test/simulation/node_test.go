@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,8 @@ type nodeHost struct {
 	changedLabels *nodeLabels
 	// memory outlives a process, but not a power loss.
 	memory *diskhistory.WatermarkMemory
+	// generation is node.Options.MachineGeneration.
+	generation atomic.Uint64
 	// process is nil while the node is stopped, and node also while it starts.
 	process *process
 	node    *node.Node
@@ -91,6 +94,7 @@ func (h *nodeHost) startProcess() {
 	}
 	options.WatermarkMemory, options.RepairOptions.RepairRate, options.RepairOptions.MinRebuildSize = h.memory, h.cluster.RepairRate, h.cluster.MinRebuildSize
 	options.ShardOptions.Seed, options.RepairOptions.InspectedBlockCount = options.Seed, 1
+	options.MachineGeneration = &h.generation
 	if labels := h.changedLabels; labels != nil {
 		options.Zone, options.Rack, options.HostLabel = labels.zone, labels.rack, labels.host
 	}
@@ -148,7 +152,8 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 func (h *nodeHost) countRefusal(err error) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isExpected := h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced)
+	isExpected := h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced) ||
+		h.generation.Load() > 0 && errors.Is(err, node.ErrResumed)
 	if !isExpected {
 		return false
 	}

@@ -373,20 +373,51 @@ func listReturningNodeMutations() []mutation {
 	}
 }
 
-// No tick and no report separates the snapshot from E's last writes, so its position is one that a power loss also gives.
-func TestKnownBugReturningNodeReplacesLaterCommits(t *testing.T) {
+// returnWithUnreportedCommits restores all servers but A, calls useCluster, and starts A.
+// No tick and no report separates the snapshot from A's last writes, so its position is one that a power loss also gives.
+func (s *scenario) returnWithUnreportedCommits(useCluster func()) (refusalCount int) {
+	s.createStripes()
+	absent, restoreServers := s.getMember('A'), s.copyServers("BCDE")
+	s.databases = nil
+	s.commitInNewProcess("12L")
+	absent.shutDownMachine()
+	restoreServers()
+	useCluster()
+	// The peers' repair would copy A's shards before the end of its catch-up.
+	time.AfterFunc(2*time.Second, s.blockMessages(selector{client: absent.name, types: []wire.Message{&wire.ListLocks{}}}))
+	return s.countRefusedStarts(absent)
+}
+
+func (s *scenario) checkValueOn(letter rune, expected byte) error {
+	databases := s.startOperatorAtMember(letter)
+	defer databases.Close()
+	return s.checkValueIn(databases, expected)
+}
+
+func TestReturningNodeReplacesNoLaterCommit(t *testing.T) {
+	for _, laterValues := range []string{"N", "abN", "abcdN"} {
+		runScenario(t, func(s *scenario) {
+			refusalCount := s.returnWithUnreportedCommits(func() { s.commitInNewProcess(laterValues) })
+			s.requireSuccess("value after A's return", s.checkValueOn('B', 'N'))
+			s.requireEqual("A refuses one start after another", refusalCount > 10, true)
+		})
+	}
+}
+
+func TestReturningNodeBringsCommitsBackToUnchangedLog(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		absent, restoreServers := s.getMember('A'), s.copyServers("BCDE")
-		s.databases = nil
-		s.commitInNewProcess(lostValues)
-		absent.shutDownMachine()
-		restoreServers()
-		s.commitInNewProcess("N")
-		absent.startProcess()
-		time.Sleep(time.Minute)
-		databases := s.startOperatorAtMember('B')
-		defer databases.Close()
-		knownbug.ExpectFailure(t, "a returning node replaces later commits by lost ones", s.checkValueIn(databases, 'N'))
+		s.requireEqual("refused starts", s.returnWithUnreportedCommits(func() {}), 0)
+		s.requireSuccess("value after A's return", s.checkValueOn('A', 'L'))
+	})
+}
+
+// Only the processes that have started with the restore know where the logs ended then.
+func TestKnownBugReturningNodeReplacesCommitsAfterSecondRestart(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.returnWithUnreportedCommits(func() {
+			s.commitInNewProcess("N")
+			s.restartMembers("BCDE")
+		})
+		knownbug.ExpectFailure(t, "a returning node replaces later commits by lost ones", s.checkValueOnA())
 	})
 }

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/node/logstore"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
@@ -82,9 +84,36 @@ func TestKnownBugRestoredDisksHideLastWrites(t *testing.T) {
 		s.applyToMembers("AB", (*nodeHost).cutPower)
 		s.applyToMembers("AB", (*nodeHost).startProcess)
 		knownbug.ExpectFailure(t, "restored disks hide their last writes", s.checkUnmodeledOpen(owner))
+		// No process that has started with the restore remains, so only the records show the loss.
+		s.restartMembers("AB")
 		s.getMember('C').startProcess()
 		time.Sleep(registrationDelay)
 		s.requireEqual("C has found the loss", wire.GetCounterValue(s.getMember('C').getReport().Counters, "diverged_logs") > 0, true)
+	})
+}
+
+// C exposes the loss when it returns. Its records stay, and so does its finding, also while it cannot repeat the comparison.
+func TestReturningHolderKeepsLostCommits(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		owner, holder := s.loseUnreportedCommits(), s.getMember('C')
+		s.applyToMembers("AB", (*nodeHost).cutPower)
+		s.applyToMembers("AB", (*nodeHost).startProcess)
+		s.requireEqual("the open lacks commits", s.checkUnmodeledOpen(owner) != nil, true)
+		s.requireRefusedStarts(holder)
+		holder.cutPower()
+		s.blockMessages(selector{client: holder.name})
+		s.requireRefusedStarts(holder)
+
+		keptDisk, _ := holder.snapshotDisk()
+		locks, err := logstore.Open(keptDisk, "locks", logstore.Options{SegmentSize: s.SegmentSize})
+		s.requireSuccess("open C's lock store", err)
+		defer func() { s.requireSuccess("close C's lock store", locks.Close()) }()
+		page, err := locks.GetDatabase(s.model.name, s.monitors.getMap().Layout.GetLockGroup(s.model.name)).ReadLog(1, math.MaxUint64, true)
+		s.requireSuccess("read C's log", err)
+		s.requireEqual("C has records", len(page.Entries) >= 5, true)
+		for index, entry := range page.Entries[1:] {
+			s.requireEqual("predecessor in C's log", entry.Record.PreviousChecksum, page.Entries[index].Record.Checksum)
+		}
 	})
 }
 

@@ -50,7 +50,7 @@ type Disk struct {
 	// hasWatermark is set once this process has written options.WatermarkMemory.
 	hasWatermark atomic.Bool
 
-	isOld atomic.Bool
+	isOld, hasLostCommit atomic.Bool
 	// incarnationLock is held during BeginIncarnation, which waits for the disk.
 	incarnationLock chan struct{}
 	// mutex guards reported.
@@ -61,6 +61,9 @@ type Disk struct {
 // Open returns a Disk in the state Unverified. It must precede the creation of any store in fileSystem.
 func Open(fileSystem disk.FileSystem, options Options) (*Disk, error) {
 	if err := claimDisk(fileSystem, identity{diskFormatVersion, options.ClusterID, options.NodeID}, options.Logger); err != nil {
+		return nil, err
+	}
+	if err := checkNoLostCommit(fileSystem); err != nil {
 		return nil, err
 	}
 	tracker, err := OpenTracker(fileSystem, options.BootID)

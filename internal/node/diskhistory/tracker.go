@@ -89,6 +89,9 @@ func (t *Tracker) GetDiskHistory() *placement.History {
 	return &t.initial
 }
 
+// GetInitialPosition returns that of the disk at the start.
+func (t *Tracker) GetInitialPosition() placement.HistoryPosition { return t.initial.GetPosition() }
+
 // GetRecoveryID returns the last recovery attempt in which the disk has taken part. Before the first, it matches no attempt.
 func (t *Tracker) GetRecoveryID() uint64 { return t.stored.Load().recoveryID }
 

@@ -158,6 +158,9 @@ func readWatermarkFile(fileSystem disk.FileSystem) (watermark catchup.Watermark,
 	return watermark, nil
 }
 
+// DiscardWatermark ends the proof of a process whose memory has gone back in time together with the disk. SaveWatermark must not follow.
+func (d *Disk) DiscardWatermark() { d.options.WatermarkMemory.bootVersion.Store(0) }
+
 // SaveWatermark lets the watermark survive a reboot. The logs must be closed.
 func (d *Disk) SaveWatermark() {
 	if !d.hasWatermark.Load() {

@@ -31,6 +31,9 @@ func FetchLockLists(ctx context.Context, network transport.Network, clusterMap *
 			// The latest floors cover the names that the member has purged between the pages.
 			list.Locks, list.Floors, list.Generation = append(list.Locks, page.Locks...), page.Floors, page.Generation
 			list.IsVoter = list.IsVoter && page.IsVoter
+			if page.StartGeneration != list.StartGeneration {
+				list.StartGeneration = 0
+			}
 		}
 		lists[index] = &list
 	}

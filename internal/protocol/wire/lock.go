@@ -65,6 +65,8 @@ type LockState struct {
 	Reservation Lock
 	// RemainingUnknownLease is that of a LockList. Only the answer to a Probe has it.
 	RemainingUnknownLease time.Duration
+	// StartLSN, unless it is 0, bounds the LSNs that were committed before LockList.StartGeneration. Only a LockList has it.
+	StartLSN uint64
 	// RequiredLSN is an LSN above Checkpoint that a recovery has found to be committed, or 0. A log that ends below it is damaged.
 	RequiredLSN uint64
 	// AbsentLSN is that of the latest checkpoint without a database that this process of the member has stored or replayed, or 0.
@@ -92,6 +94,7 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	}
 	if c.HasVersion(version5) {
 		codec.CodeInteger(c, &l.ChunkLSN)
+		codec.CodeInteger(c, &l.StartLSN)
 	}
 }
 
@@ -313,6 +316,8 @@ type LockList struct {
 	Floors     Floors
 	// RemainingUnknownLease is the time for which the member still refuses every new owner, after a restart of its group.
 	RemainingUnknownLease time.Duration
+	// StartGeneration is that of the catch-up by which this process of the member has become a voter, or 0.
+	StartGeneration uint64
 }
 
 // FindState returns the member's state of name, with its floors. The list must have all pages.
@@ -336,6 +341,9 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	codec.CodeBool(c, &l.WasVoter)
 	if c.HasVersion(version4) {
 		codec.CodeInteger(c, &l.RemainingUnknownLease)
+	}
+	if c.HasVersion(version5) {
+		codec.CodeInteger(c, &l.StartGeneration)
 	}
 }
 
