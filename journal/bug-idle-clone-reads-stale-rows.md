@@ -28,4 +28,4 @@ The lease does not depend on the group of a moved log. A copy that reaches its h
 
 ## Test
 
-`TestRegressionRecordOfCloneEndsReads` in the simulation. The programs were not run from a memory snapshot again.
+`TestRegressionRecordOfCloneEndsReads` in the simulation. `TestRegressionForgottenLogAdmitsNoStaleClone` loses the replies with such a position, so that it still fails without the comparison of checkpoints. The programs were not run from a memory snapshot again.

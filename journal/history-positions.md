@@ -58,6 +58,6 @@ A small model, which is not in this repository, had compared variants of the las
 ## What no rule can detect
 
 - Commits that no running machine knows of. Every machine is then in a state that a power loss also gives.
-- A restore that loses only unreported writes, and no tick that their holder saw. The holder's position is then covered, as after a power loss.
+- A restore that loses only unreported writes, and no tick that their holder saw. The holder's position is then covered, as after a power loss. [Its logs can still show it](bug-returning-node-with-unreported-writes.md).
 - A later snapshot of an absent node. Restored monitors cannot know of it, so both histories can be written.
-- A majority that was replaced on other machines and still runs. A commit needs no monitor, so it serves the clients that reach nothing else.
+- A majority that was replaced on other machines and still runs. A commit needs no monitor, so it serves the clients that reach nothing else (`TestKnownBugReplacedMajorityAllowsSecondHistory`).

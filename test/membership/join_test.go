@@ -8,12 +8,11 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/monitor/etcdstore"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // etcd compares the leader's member list with that of the first peer that answers, which may not have applied the admission yet.
 // The patch makes the two lists differ in the first start of etcd only.
-func TestKnownBugUnequalMemberListsEndNewMonitor(t *testing.T) {
+func TestNewMonitorJoinsAfterUnequalMemberLists(t *testing.T) {
 	t.Parallel()
 	picketPath := harness.BuildPatchedProgram(t, "./cmd/picket", harness.Patch{
 		Path: "internal/monitor/etcdstore/server.go", Function: "Start", Declarations: "var startCount int",
@@ -34,10 +33,7 @@ func TestKnownBugUnequalMemberListsEndNewMonitor(t *testing.T) {
 		}
 		return nil
 	})
-	var violation error
 	if len(exitMessages) > 0 {
-		violation = errors.New(<-exitMessages)
-		require.ErrorContains(t, violation, "error validating peerURLs")
+		require.Fail(t, "the monitor has exited", <-exitMessages)
 	}
-	knownbug.ExpectFailure(t, "a monitor on an empty directory can exit once", violation)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -50,7 +49,7 @@ func TestKnownBugClonesReportOneCommitTwice(t *testing.T) {
 	})
 }
 
-func TestKnownBugCheckListsRefusedCommit(t *testing.T) {
+func TestCheckOmitsFailedCommit(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		process := s.startOperator()
 		defer process.Close()
@@ -69,15 +68,7 @@ func TestKnownBugCheckListsRefusedCommit(t *testing.T) {
 
 		damages, err := process.FindDamage(s.ctx)
 		s.requireSuccess("check the databases", err)
-		var violation error
-		for _, commitID := range damages[0].ConflictingCommits {
-			exporter := s.startOperator()
-			defer exporter.Close()
-			if err := exporter.SelectCommit(s.ctx, s.model.name, commitID); err != nil {
-				s.requireError("select the failed commit", err, catalog.ErrFailedCommit)
-				violation = err
-			}
-		}
-		knownbug.ExpectFailure(t, "db check lists a commit that db resolve refuses", violation)
+		s.requireEqual("number of listed commits", len(damages[0].ConflictingCommits), 1)
+		s.requireSuccess("select the listed commit", process.SelectCommit(s.ctx, s.model.name, damages[0].ConflictingCommits[0]))
 	})
 }

@@ -2,12 +2,16 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -62,9 +66,13 @@ func (s *scenario) storeUnreadHint(batch wire.WriteShard) {
 func (s *scenario) requireOnlySuccessfulCommit(process operator) {
 	damages, err := process.FindDamage(s.ctx)
 	s.requireSuccess("check the databases", err)
-	s.requireEqual("number of commits", len(damages[0].ConflictingCommits), 2)
+	_, err = process.client.VerifyLog(s.ctx, s.model.name, 0)
+	dispute, isDispute := errors.AsType[*commitlog.DisputeError](err)
+	s.requireEqual("the log has a dispute", isDispute, true)
+	s.requireEqual("number of commits", len(dispute.Checksums), 2)
 	var selectedIDs []string
-	for _, commitID := range damages[0].ConflictingCommits {
+	for _, checksum := range dispute.Checksums {
+		commitID := fmt.Sprintf("%016x", checksum)
 		exporter := s.startOperator()
 		defer exporter.Close()
 		if err := exporter.SelectCommit(s.ctx, s.model.name, commitID); err != nil {
@@ -75,5 +83,6 @@ func (s *scenario) requireOnlySuccessfulCommit(process operator) {
 		}
 	}
 	s.requireEqual("number of commits that can be selected", len(selectedIDs), 1)
+	s.requireEqual("commits that db check lists", strings.Join(damages[0].ConflictingCommits, " "), selectedIDs[0])
 	s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, selectedIDs[0]))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // sendAsClone sends a request with the epoch and the token of owner to all members of the group at offset.
@@ -28,6 +29,15 @@ func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
 		time.Sleep(checkpointDelay)
 		stored := checkpointRequest.Load()
 		s.requireEqual("LSN of the checkpoint", stored.Checkpoint.LSN, stale.volume.GetStatus().LSN)
+		// Only the checkpoint may reveal the clone, as for an owner that reaches no holder of the clone's record.
+		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if message.Reply != nil {
+				if result, isRenewal := message.Reply.Body.(*wire.RenewResult); isRenewal && len(result.LogEnds) > 0 {
+					return simnet.Reset
+				}
+			}
+			return simnet.Deliver
+		})
 		previous := stored.Checkpoint.Position
 		move := wire.Record{Position: wire.Position{LSN: previous.LSN + 1, Size: previous.Size, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: stored.Epoch}
 		move.Checksum = move.ComputeChecksum()

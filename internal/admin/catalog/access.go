@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -10,9 +12,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// ListLockStates is quorum.Client.ListLockStates.
+// ListLockStates is quorum.Client.ListLockStates, without a deletion that a takeover can discard.
 func (c *Catalog) ListLockStates(ctx context.Context) ([]wire.LockState, error) {
-	return c.client.ListLockStates(ctx)
+	states, err := c.client.ListLockStates(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return states, c.client.DecideExistence(ctx, states)
 }
 
 // ScanBlocks calls scan with a state of source that has every commit that was acknowledged before the call.
@@ -38,9 +44,17 @@ func (c *Catalog) FetchHistory(ctx context.Context) (*placement.History, error) 
 // GetHistory returns the latest history that a server has announced.
 func (c *Catalog) GetHistory() *placement.History { return c.client.GetHistory() }
 
-// FetchLockState is quorum.Client.DescribeDatabase.
+// FetchLockState is quorum.Client.DescribeDatabase, without a deletion that a takeover can discard.
 func (c *Catalog) FetchLockState(ctx context.Context, lockName string) (wire.LockState, error) {
-	return c.client.DescribeDatabase(ctx, lockName)
+	state, err := c.client.DescribeDatabase(ctx, lockName)
+	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		return state, err
+	}
+	states := []wire.LockState{state}
+	if err = c.client.DecideExistence(ctx, states); err == nil && !states[0].Last.Exists {
+		err = fmt.Errorf("describe %q: %w", lockName, quorum.ErrNotFound)
+	}
+	return states[0], err
 }
 
 // AnnounceBackup is quorum.Client.AnnounceBackup.

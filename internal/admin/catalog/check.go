@@ -29,7 +29,7 @@ type Damage struct {
 // logCheckConcurrency is the number of logs that FindDamage reads at a time.
 const logCheckConcurrency = 16
 
-// FindDamage returns the damaged databases in name order. It reads no block and takes no lease.
+// FindDamage returns the damaged databases in name order. It takes no lease, and reads blocks only for conflicting commits.
 func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	clusterMap, err := c.client.FetchMap(ctx)
 	if err != nil {
@@ -51,7 +51,7 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	finder := shardFinder{client: c.client, layout: clusterMap.Layout, versions: computeRestorableVersions(shardLists), isSearched: map[placement.GroupIndex]bool{}}
 	damages := map[string]Damage{}
 	for index, state := range lockStates {
-		damage := Damage{HasBrokenLog: logs[index].isBroken, ConflictingCommits: logs[index].conflictingCommits}
+		damage := Damage{HasBrokenLog: logs[index].isBroken, ConflictingCommits: c.listPossibleCommits(ctx, state.Name, logs[index].dispute)}
 		if damage.LostShards, err = finder.findLostShards(ctx, &state, logs[index].checkpoint); err != nil {
 			return nil, err
 		}
@@ -63,8 +63,8 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 }
 
 type verifiedLog struct {
-	isBroken           bool
-	conflictingCommits []string
+	isBroken bool
+	dispute  *commitlog.DisputeError
 	// checkpoint is the stored one, or the one that a bulk load in the log implies.
 	checkpoint *wire.Checkpoint
 }
@@ -85,7 +85,7 @@ func (c *Catalog) verifyLogs(ctx context.Context, states []wire.LockState) ([]ve
 				log.checkpoint = bulkLoadCheckpoint
 			}
 			if log.isBroken = errors.Is(err, commitlog.ErrBrokenChain); log.isBroken {
-				log.conflictingCommits = listConflictingCommits(err)
+				log.dispute, _ = errors.AsType[*commitlog.DisputeError](err)
 				return nil
 			}
 			return err

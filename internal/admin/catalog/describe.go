@@ -62,7 +62,7 @@ type Placement struct {
 // ListDatabases returns the databases whose names start with prefix, in name order. interruptedNames
 // have no database, but keep the space of a killed import or delete until RunReclaimer or their next owner frees it.
 func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries []Summary, interruptedNames []string, err error) {
-	states, err := c.client.ListLockStates(ctx)
+	states, err := c.ListLockStates(ctx)
 	summaries = make([]Summary, 0, len(states))
 	for _, state := range states {
 		switch {
@@ -87,7 +87,7 @@ func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, 
 	if err != nil {
 		return nil, err
 	}
-	state, err := c.client.DescribeDatabase(ctx, name)
+	state, err := c.FetchLockState(ctx, name)
 	if err != nil {
 		return nil, err
 	}

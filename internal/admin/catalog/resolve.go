@@ -11,11 +11,23 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 )
 
-// listConflictingCommits returns the IDs of the commits that a commitlog.DisputeError in err names.
-func listConflictingCommits(err error) (ids []string) {
-	if dispute, isDispute := errors.AsType[*commitlog.DisputeError](err); isDispute {
-		for _, checksum := range dispute.Checksums {
-			ids = append(ids, fmt.Sprintf("%016x", checksum))
+// listConflictingCommits returns the IDs of the commits that dispute names.
+func listConflictingCommits(dispute *commitlog.DisputeError) (ids []string) {
+	for _, checksum := range dispute.Checksums {
+		ids = append(ids, fmt.Sprintf("%016x", checksum))
+	}
+	return ids
+}
+
+// listPossibleCommits is listConflictingCommits without those that the shards prove to have failed. dispute may be nil.
+func (c *Catalog) listPossibleCommits(ctx context.Context, name string, dispute *commitlog.DisputeError) (ids []string) {
+	if dispute == nil {
+		return nil
+	}
+	defer c.client.KeepDisputedRecord(0)
+	for index, id := range listConflictingCommits(dispute) {
+		if !errors.Is(c.checkCommitFitsShards(ctx, name, dispute, dispute.Checksums[index]), ErrFailedCommit) {
+			ids = append(ids, id)
 		}
 	}
 	return ids

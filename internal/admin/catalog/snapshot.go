@@ -42,9 +42,12 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, name, label string) (int64
 // ListSnapshots returns the snapshots of a database, oldest first.
 func (c *Catalog) ListSnapshots(ctx context.Context, name string) ([]Snapshot, error) {
 	states, err := c.client.ListSnapshotStates(ctx, name)
+	if err == nil {
+		err = c.client.DecideExistence(ctx, states)
+	}
 	snapshots := summarizeSnapshots(states)
 	if err == nil && len(snapshots) == 0 {
-		_, err = c.client.DescribeDatabase(ctx, name)
+		_, err = c.FetchLockState(ctx, name)
 	}
 	return snapshots, err
 }

@@ -37,8 +37,7 @@ func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 	if err != nil && !mayExist {
 		return nil, err
 	}
-	r := &Reader{pinnedLog: pinnedLog{client: c.cluster, name: name, lease: c.leases.NewLease(name, false), loader: c.logLoader}}
-	r.access.period = &c.access
+	r := c.newReader(name)
 	if mayExist {
 		if _, err := r.BeginRead(ctx); err != nil {
 			return nil, err
@@ -46,6 +45,12 @@ func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 		r.EndRead()
 	}
 	return r, nil
+}
+
+func (c *Client) newReader(name string) *Reader {
+	r := &Reader{pinnedLog: pinnedLog{client: c.cluster, name: name, lease: c.leases.NewLease(name, false), loader: c.logLoader}}
+	r.access.period = &c.access
+	return r
 }
 
 // GetName returns the database name.

@@ -97,6 +97,9 @@ func Run(ctx context.Context, settings *config.Monitor, logger *slog.Logger) err
 			switch err := d.runMember(ctx, network); {
 			case errors.Is(err, errMonitorRevoked):
 				logger.Info("restarting etcd", "reason", err)
+			case errors.Is(err, etcdstore.ErrNotAdmitted):
+				logger.Info("asking for the admission again", "reason", err)
+				_ = clock.Sleep(ctx, servertiming.JoinRetryInterval) // The next attempt checks ctx.
 			case errors.Is(err, errUnusableStore):
 				if err := d.replaceStore(err); err != nil {
 					return err

@@ -35,6 +35,10 @@ func init() {
 	wal.SegmentSizeBytes = wire.MaxMessageSize
 }
 
+// ErrNotAdmitted reports that no peer has confirmed the members of a joining store, as when the first one to answer has not applied the admission yet.
+// The directory still has no data.
+var ErrNotAdmitted = errors.New("the other monitors have not confirmed the admission")
+
 // Options configures a Store.
 type Options struct {
 	Directory   string
@@ -111,6 +115,10 @@ func Start(options Options) (*Store, error) {
 		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
 	}
 	etcd, err := embed.StartEtcd(settings)
+	// etcd has no error values for these.
+	if err != nil && options.IsJoining && (strings.Contains(err.Error(), "error validating peerURLs") || strings.Contains(err.Error(), "cannot fetch cluster info")) {
+		err = fmt.Errorf("%w: %w", ErrNotAdmitted, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("start etcd in %s: %w", options.Directory, err)
 	}

@@ -35,8 +35,8 @@ type Process struct {
 	isCrashed bool
 	// resumed is not nil while the process is paused.
 	resumed chan struct{}
-	// connected is the argument of KeepConnection, or nil.
-	connected *Process
+	// connected has the arguments of KeepConnection, by host.
+	connected map[string]*Process
 }
 
 var _ transport.Network = (*Process)(nil)
@@ -59,7 +59,10 @@ func (p *Process) Serve(handler transport.Handler) {
 func (p *Process) KeepConnection(server *Process) {
 	p.network.mutex.Lock()
 	defer p.network.mutex.Unlock()
-	p.connected = server
+	if p.connected == nil {
+		p.connected = map[string]*Process{}
+	}
+	p.connected[server.host] = server
 }
 
 // Crash makes every further call from or to the process fail. Messages that it has sent still arrive.
@@ -171,7 +174,9 @@ func (c *call) completeCall(reply *wire.Reply, history *placement.History, err e
 func (c *call) enforceRegistration(reply *wire.Reply) {
 	nodeStatus := reply.Status
 	if transport.EnforceRegistration(c.registration, reply) != nil {
-		c.client.KeepConnection(nil)
+		c.client.network.mutex.Lock()
+		clear(c.client.connected)
+		c.client.network.mutex.Unlock()
 	}
 	if reply.Status != nodeStatus {
 		c.client.network.hasRefusedReply.Store(true)
@@ -183,7 +188,7 @@ func (c *call) deliverRequest() {
 	network.mutex.Lock()
 	network.callCount++
 	server := network.listeners[c.message.Server]
-	if connected := c.client.connected; connected != nil && connected.host == c.message.Server {
+	if connected := c.client.connected[c.message.Server]; connected != nil {
 		server = connected
 	}
 	network.mutex.Unlock()

@@ -1,0 +1,28 @@
+# `db list` and `db info` believed a deletion that had failed
+
+Suspected by a model that read the code, and shown in the simulation.
+
+## How it showed
+
+A deletion reached one member, and its process ended. `db list`, `db info` and the backup's list omitted the database. The next open missed that member, and the database was back.
+
+## Cause
+
+They took the highest record of any member in their majority, which need not be committed.
+
+## Fix
+
+If a record above the checkpoint leaves a name without a database, they read the log as a `mode=ro` connection does, which returns no record that a takeover can discard. So does `snapshot list`.
+They do the same for a new database without a checkpoint and without an owner.
+
+## Cost
+
+One read of the log for each such name, which fails if the record's group has no majority.
+
+## What remains
+
+The size and the LSN in a list can still be those of a commit with an unknown outcome, and so can the existence of a new database while its owner has the lease.
+
+## Test
+
+`TestCommandsAgreeWithNextOpenOnDeletionOfMinority`.

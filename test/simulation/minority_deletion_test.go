@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Only A has the record of a deletion that has failed. A command that reports the database as deleted must make that final.
+func TestCommandsAgreeWithNextOpenOnDeletionOfMinority(t *testing.T) {
+	for name, reportsDatabase := range map[string]func(*scenario, operator) bool{
+		"db list": func(s *scenario, databases operator) bool {
+			summaries, _, err := databases.ListDatabases(s.ctx, survivorDatabaseName)
+			s.requireSuccess("list", err)
+			return len(summaries) > 0
+		},
+		"db info": func(s *scenario, databases operator) bool {
+			_, err := databases.DescribeDatabase(s.ctx, survivorDatabaseName)
+			if err != nil {
+				s.requireError("describe", err, quorum.ErrNotFound)
+			}
+			return err == nil
+		},
+		"backup": func(s *scenario, databases operator) bool {
+			states, err := databases.ListLockStates(s.ctx)
+			s.requireSuccess("list", err)
+			return new(wire.LockList{Locks: states}).FindState(survivorDatabaseName).Last.Exists
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				deleter, databases := s.startOperator(), s.startOperator()
+				defer deleter.Close()
+				defer databases.Close()
+				s.commitAsNewOwner(deleter, "a")
+				owner := s.requireOpen(deleter, survivorDatabaseName)
+				unblock := s.blockMessages(selectTypes("BCDE", &wire.Append{}))
+				s.requireError("delete", owner.Delete(s.ctx), quorum.ErrUnknownOutcome)
+				deleter.client.Close()
+				_ = owner.Close(s.ctx) // Its client has ended.
+				unblock()
+				time.Sleep(2 * s.Lease)
+
+				unblock = s.blockMessages(selectTypes("DE", &wire.Probe{}, &wire.ListLocks{}))
+				isReported := reportsDatabase(s, databases)
+				unblock()
+				s.getMember('A').killProcess()
+				opened, err := databases.volumes.Open(s.ctx, survivorDatabaseName, quorum.OpenOptions{})
+				if err == nil {
+					s.requireSuccess("close", opened.Close(s.ctx))
+				} else {
+					s.requireError("open", err, quorum.ErrNotFound)
+				}
+				s.requireEqual("the command has reported the database", isReported, err == nil)
+			})
+		})
+	}
+}
