@@ -1,10 +1,8 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,40 +33,15 @@ func (g *pendingGroups) holdLargeRecords() {
 	}
 }
 
-func TestKnownBugGroupCommitOvertakesWaitingWriter(t *testing.T) {
+func TestNewReaderDoesNotWaitForPendingCommit(t *testing.T) {
 	t.Parallel()
 	g := startGrowingCommit(t)
-	earlierWrite := g.serial.startCall(incrementCold)
-	time.Sleep(300 * time.Millisecond) // The queue reports no arrival. A later one gives the same result.
-	var violation error
-	if value, err := g.writers[1]("PRAGMA busy_timeout=5000", "BEGIN IMMEDIATE", selectCold); err != nil {
-		require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
-	} else if value == "0" {
-		violation = errors.New("a later writer has the write lock before the writer with group_commit=0")
-	}
+	reader := newDriverExecutor(t, g.configPath, g.database)
+	reader.expectOutput(t, "0", countItems)
+	reader.expectOutput(t, "4", "PRAGMA page_count")
 	g.releaseRecords()
-	_, _ = g.writers[1]("ROLLBACK") // It fails after SQLITE_BUSY.
-	_, _ = g.commits[0].waitForResult()
-	_, _ = earlierWrite.waitForResult()
-	knownbug.ExpectFailure(t, "connections with group_commit=1 starve a writer without it", violation)
-}
-
-func TestKnownBugNewReaderWaitsForPendingCommit(t *testing.T) {
-	t.Parallel()
-	g := startGrowingCommit(t)
-	g.serial.expectOutput(t, "0", countItems)
-	read := newDriverExecutor(t, g.configPath, g.database).startCall(countItems)
-	var violation error
-	select {
-	case <-read.finished:
-		violation = read.err
-	case <-time.After(time.Second):
-		violation = errors.New("the first read of a connection without group_commit has no result after 1 s")
-	}
-	g.releaseRecords()
-	_, _ = g.commits[0].waitForResult()
-	_, _ = read.waitForResult()
-	knownbug.ExpectFailure(t, "a new reader in WAL mode waits for a pending commit", violation)
+	executor(g.commits[0].waitForResult).expectOutput(t, "")
+	reader.expectOutput(t, "20", countItems)
 }
 
 func TestKnownBugNewSizeLimitFailsOtherTransactions(t *testing.T) {

@@ -147,7 +147,7 @@ func (f *file) read(data []byte, offset int64) (err error) {
 	default:
 		err = f.database.readLatest(data, offset)
 	}
-	if err = cmp.Or(f.awaitVisibility(int64(len(data)), offset), err); err == nil {
+	if err = cmp.Or(f.awaitVisibility(data, offset), err); err == nil {
 		if f.recordPageRead(data, offset); offset == 0 {
 			f.replaceCookie(data)
 		}

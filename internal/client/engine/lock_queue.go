@@ -113,8 +113,13 @@ func (d *Database) cancelSleep(w *lockWaiter, sleep *lockSleep) {
 	d.connections.mutex.Lock()
 	defer d.connections.mutex.Unlock()
 	if w.sleep == sleep {
-		defer w.endSleepLocked(time.Now())
-		d.lockQueue.waiters = slices.DeleteFunc(d.lockQueue.waiters, func(other *lockWaiter) bool { return other == w })
+		queue, now := &d.lockQueue, time.Now()
+		defer w.endSleepLocked(now)
+		// The write lock is free for a group commit, which would keep commits pending. So w keeps its turn until its next sleep.
+		if !w.mayGroup && d.hasPendingCommits() && findFirstWriter(queue.grantees) == nil && findFirstWriter(queue.waiters) == w {
+			w.grantTime, queue.grantees = now, append(queue.grantees, w)
+		}
+		queue.waiters = slices.DeleteFunc(queue.waiters, func(other *lockWaiter) bool { return other == w })
 		d.grantLocksLocked(nil)
 	}
 }

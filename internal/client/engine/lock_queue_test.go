@@ -73,6 +73,27 @@ func TestWriterKeepsItsPositionBetweenSleeps(t *testing.T) {
 	})
 }
 
+func TestGroupCommitDoesNotOvertakeWriterBetweenSleeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, files := createQueuedFiles(t, 2)
+		serial, grouped := files[0], files[1]
+		grouped.state.UsesGroupCommit = true
+		grouped.claims.MayPassLock.Store(1)
+		database.state.CommitNumber.Add(1) // That commit is pending.
+		serial.startWait(engineabi.SQLiteLockReserved, firstBusyDelay)
+		grouped.startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		for range 3 {
+			time.Sleep(2 * firstBusyDelay)
+			require.False(t, serial.isWaiting.Load())
+			require.True(t, grouped.isWaiting.Load())
+			serial.startWait(engineabi.SQLiteLockReserved, 2*firstBusyDelay)
+		}
+		time.Sleep(2*firstBusyDelay + grantTimeout) // The busy_timeout of serial has ended.
+		grouped.expectWriteGrant(t)
+		time.Sleep(grantTimeout)
+	})
+}
+
 func TestUnusedGrantExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		database, files := createQueuedFiles(t, 2)

@@ -48,10 +48,10 @@ func (f *file) hasWriteLock() bool {
 }
 
 // awaitVisibility follows a read, and waits for the pending commits that have written its bytes, unless f may see those.
-// If they fail, f is interrupted. sqlitevfs/cache.c has the same two exceptions.
-func (f *file) awaitVisibility(size, offset int64) error {
-	d := f.database
-	if !d.hasPendingCommits() || f.hasWriteLock() || f.mayGroup() && offset <= engineabi.ChangeCounterOffset {
+// If they fail, f is interrupted. sqlitevfs/cache.c has the first two exceptions.
+func (f *file) awaitVisibility(data []byte, offset int64) error {
+	d, size := f.database, int64(len(data))
+	if !d.hasPendingCommits() || f.hasWriteLock() || f.mayGroup() && offset <= engineabi.ChangeCounterOffset || f.precedesWALOpen(data, offset) {
 		return nil
 	}
 	maxNumber, lastNumber := f.getMaxVisibleNumber(), uint64(0)
@@ -62,6 +62,12 @@ func (f *file) awaitVisibility(size, offset int64) error {
 		return nil
 	}
 	return d.findGroup(lastNumber).waitForEnd(f.getContext())
+}
+
+// precedesWALOpen reports whether data is a header after which SQLite opens the WAL, and reads page 1 again.
+func (f *file) precedesWALOpen(data []byte, offset int64) bool {
+	const readVersionOffset, walVersion = 19, 2 // https://www.sqlite.org/fileformat.html#file_format_version_numbers
+	return f.wal == nil && offset == 0 && len(data) > readVersionOffset && data[readVersionOffset] == walVersion
 }
 
 // getMaxVisibleNumber bounds the commits that the transaction sees. In a rollback mode, its shared lock prevents later ones.

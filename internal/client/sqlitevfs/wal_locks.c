@@ -129,6 +129,12 @@ static int lock_writer(picket_file *file) {
     if (code == ABI_OK) {
         code = picket_check_lease(file);
     }
+    // The snapshot lacks the pending commits. A release of the lock would pass its turn on.
+    if (code == ABI_OK && !picket_may_group(file) && picket_has_pending_commits(file) &&
+        has_stale_snapshot(file) && LOAD(file->locks->wal_writer) == 0) {
+        (void)picket_refuse_lock(file, ABI_LOCK_RESERVED);
+        return ABI_BUSY_SNAPSHOT;
+    }
     if (code == ABI_OK) {
         code = picket_reserve_lock(file, &file->locks->wal_writer);
     }
