@@ -17,7 +17,10 @@ Two options were not built. A limit of 0 attachments would refuse a correct prog
 ## Cost
 
 Each such transaction installs and removes the callback, and calls it for each statement. This was not measured.
-A program that sets its own trace callback between the write lock and the statement after the `ATTACH` displaces Picket's for that transaction.
+
+## What remains
+
+A program that sets its own trace callback between the write lock and the statement after the `ATTACH` displaces Picket's. SQLite makes no call to the VFS for that either. `TestKnownBugTraceCallbackHidesLateAttachment` shows it.
 
 ## Test
 

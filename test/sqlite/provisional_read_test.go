@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -35,36 +36,73 @@ func TestLateAttachmentStoresNoPendingValue(t *testing.T) {
 	})
 }
 
+// hostedCommit is a commit of a process that runs commands.c with share=host. It adds a row and pages, and never succeeds.
+type hostedCommit struct {
+	pendingGroups
+	writer          *cConnection
+	startConnection func() *cConnection
+}
+
+func prepareHostedCommit(t *testing.T, cluster *harness.Cluster, programPath, mode string) *hostedCommit {
+	t.Helper()
+	h, host := &hostedCommit{pendingGroups: pendingGroups{t: t, database: mode}}, cluster.NewHost()
+	h.proxies, h.configPath = cluster.StartMessageProxies()
+	h.startConnection = func() *cConnection {
+		c := startCConnection(t, cluster, programPath, mode, "share=host&group_commit=1&config="+h.configPath, host.Environment...)
+		c.runCommand("PRAGMA busy_timeout=60000; PRAGMA journal_mode=" + mode + "; CREATE TABLE IF NOT EXISTS cold AS SELECT 0 AS value")
+		return c
+	}
+	h.writer = h.startConnection()
+	h.writer.runCommand(createItems)
+	return h
+}
+
+// failAfter calls run while the commit is pending.
+func (h *hostedCommit) failAfter(run func()) {
+	h.holdLargeRecords()
+	_, err := fmt.Fprintln(h.writer.input, "try INSERT INTO item(value) VALUES (randomblob(100000))")
+	require.NoError(h.t, err)
+	h.waitForHeldRecord()
+	run()
+	h.failHeldRecords(absentCommit)
+	require.True(h.t, h.writer.answers.Scan())
+	require.NotEqual(h.t, "0", h.writer.answers.Text())
+}
+
 func TestFirstPageShowsNoFailedCommit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1", "--lease", "30s")
 	programPath := compileCWithDriverSQLite(t, getSourcePath("test/sqlite/testdata/commands.c"), "-DSQLITE_ENABLE_DBPAGE_VTAB")
 	runConcurrently(t, journalModes, func(t *testing.T, mode string) {
-		g, host := &pendingGroups{t: t, database: mode}, cluster.NewHost()
-		g.proxies, g.configPath = cluster.StartMessageProxies()
-		startConnection := func() *cConnection {
-			c := startCConnection(t, cluster, programPath, mode, "share=host&group_commit=1&config="+g.configPath, host.Environment...)
-			c.runCommand("PRAGMA busy_timeout=60000; PRAGMA journal_mode=" + mode + "; CREATE TABLE IF NOT EXISTS cold AS SELECT 0 AS value")
-			return c
-		}
-		writer := startConnection()
-		writer.runCommand(createItems)
-		readers := map[string]*cConnection{}
+		commit, readers := prepareHostedCommit(t, cluster, programPath, mode), map[string]*cConnection{}
 		for _, command := range []string{"try SELECT substr(data, 29, 4) FROM sqlite_dbpage WHERE pgno = 1", "try SELECT max(pgno) FROM sqlite_dbpage", "backup"} {
-			readers[command] = startConnection()
+			readers[command] = commit.startConnection()
 		}
-		g.holdLargeRecords()
-		_, err := fmt.Fprintln(writer.input, "try INSERT INTO item(value) VALUES (randomblob(100000))")
-		require.NoError(t, err)
-		g.waitForHeldRecord()
-		for _, reader := range readers {
-			require.Equal(t, "0", reader.runCommand("BEGIN; "+selectCold))
-		}
-		g.failHeldRecords(absentCommit)
-		require.True(t, writer.answers.Scan())
-		require.NotEqual(t, "0", writer.answers.Text())
+		commit.failAfter(func() {
+			for _, reader := range readers {
+				require.Equal(t, "0", reader.runCommand("BEGIN; "+selectCold))
+			}
+		})
 		for command, reader := range readers {
 			assert.Equal(t, fmt.Sprint(sqlclient.CodeIOError), reader.runCommand(command), command)
 		}
 	})
+}
+
+func TestKnownBugTraceCallbackHidesLateAttachment(t *testing.T) {
+	t.Parallel()
+	cluster, path := harness.StartCluster(t, "--monitors", "1", "--lease", "30s"), filepath.Join(t.TempDir(), "local")
+	local := takeConnection(t, openLocalPool(t, path))
+	local.executeStatements("PRAGMA journal_mode=WAL", "CREATE TABLE copy(row_count)")
+	commit := prepareHostedCommit(t, cluster, compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), "wal")
+	copier := commit.startConnection()
+	commit.failAfter(func() { require.Equal(t, "1", copier.runCommand("BEGIN IMMEDIATE;"+countItems)) })
+	copier.runCommand("untrace")
+	copier.runCommand("ATTACH 'file:" + path + "?vfs=unix' AS local; INSERT INTO local.copy VALUES (1)")
+	require.Equal(t, fmt.Sprint(sqlclient.CodeIOError), copier.runCommand("try COMMIT"))
+	var violation error
+	if rowCount := local.executeStatements("SELECT count(*) FROM copy"); rowCount != "0" {
+		violation = fmt.Errorf("the local file has %s rows after a failed COMMIT, expected 0", rowCount)
+	}
+	knownbug.ExpectFailure(t, "a trace callback of the program displaces the one that guards a late attachment", violation)
 }

@@ -5,6 +5,7 @@
 //     size              Answers with the xFileSize of main.
 //     backup            Copies one page of main, and answers with the result code.
 //     step SQL          Steps SQL once, keeps the statement, and answers with the result code.
+//     untrace           Removes the trace callback.
 //     try SQL           Runs SQL, and answers with its result code.
 //     Any other line    Is SQL, and is answered with its last value.
 #include <string.h>
@@ -64,6 +65,8 @@ int main(int argument_count, char **arguments) {
             sqlite3_stmt *statement = NULL;
             sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
             sprintf(answer, "%d", sqlite3_step(statement));
+        } else if (strcmp(line, "untrace") == 0) {
+            sqlite3_trace_v2(connection, 0, NULL, NULL);
         } else if (strncmp(line, "try ", strlen("try ")) == 0) {
             sprintf(answer, "%d",
                     sqlite3_exec(connection, line + strlen("try "), NULL, NULL, NULL));
