@@ -11,6 +11,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Block passes: how to find the changes, and how to lay out the bucket](backup.md)
 - [The backup's log: how owners find the service, and how a restore stays exact](log-backup.md)
 - [Baseline](baseline.md)
+- [Where the time goes](where-the-time-goes.md)
 - [One tool for every load shape](benchmark-shapes.md)
 - [Checkpoint interval against takeover time](checkpoint-interval.md)
 - [The client's cache, read-ahead and memory budget](client-cache.md)
