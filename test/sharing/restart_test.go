@@ -182,10 +182,7 @@ func TestTakeoverIgnoresALossAfterTheEndOfItsWorkers(t *testing.T) {
 	job := host.StartClient(harness.Extension, "orders?share=host&takeover=1")
 	job.MustExecute(insertItem(1))
 	job.Kill()
-	waitForFlag(t, "one session", func() bool {
-		paths, _ := filepath.Glob(filepath.Join(host.AgentDirectory, "losses.*"))
-		return len(paths) <= 1
-	})
+	waitForFlag(t, "the end of the job's claim", func() bool { return !hasClaims(t, host) })
 	cluster.StartClient(harness.Driver, "orders?takeover=1").MustExecute(insertItem(2))
 	host.StartClient(harness.Extension, "orders?share=host&takeover=1").ExpectOutput(selectItems, "1,2")
 }

@@ -38,6 +38,7 @@ type Options struct {
 
 type server struct {
 	Options
+	locks      directoryLocks
 	mutex      sync.Mutex
 	sessions   map[*session]bool
 	isDraining bool
@@ -69,7 +70,9 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}
 	s := &server{Options: options, sessions: map[*session]bool{}, activityTime: time.Now()}
-	readLosses(options.Directory, true) // It deletes what ended agents and workers have left.
+	if s.locks, err = openDirectoryLocks(options.Directory); err != nil {
+		return err
+	}
 	go s.acceptWorkers(listener)
 	// Without its lock file a second agent could start, which would compete with this one for the leases.
 	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && isAtPath(own.lock, filepath.Join(s.Directory, lockName)); {
@@ -130,7 +133,7 @@ func (s *server) removeSession(removed *session) {
 
 func (s *server) serveWorker(socket *net.UnixConn) {
 	defer func() { _ = socket.Close() }()
-	current, err := createSession(socket, s.Directory)
+	current, err := createSession(socket, s.Directory, s.locks)
 	if err != nil {
 		_, _ = socket.Write([]byte(err.Error())) // The worker may have ended.
 		return
@@ -156,7 +159,6 @@ func (s *server) drainSessions() {
 // endSessions lets the running transactions end, for timeout at most, and then cancels sessions with cause.
 func endSessions(sessions []*session, timeout time.Duration, cause error) {
 	for _, current := range sessions {
-		current.losses.addLosses(current.worker.ListLosses()) // A worker without connections leaves a draining session at once.
 		current.lowerStatus(engineabi.SessionDraining)
 	}
 	// A transaction that has just found its session active takes its first lock a moment later.

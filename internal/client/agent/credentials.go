@@ -31,12 +31,8 @@ func receiveCredentials(socket *net.UnixConn, paths config.Credentials) (credent
 
 // readCredentials receives one packet with the worker's files. An error of the socket is a *net.OpError.
 func readCredentials(socket *net.UnixConn, paths config.Credentials) (credentials engine.WorkerCredentials, err error) {
-	files, err := receiveFiles(socket, paths.AuthorityFile, paths.CertificateFile, paths.KeyFile)
-	defer func() {
-		for _, file := range files {
-			err = errors.Join(err, file.Close())
-		}
-	}()
+	_, files, err := receiveFiles(socket, make([]byte, 1), paths.AuthorityFile, paths.CertificateFile, paths.KeyFile)
+	defer func() { err = errors.Join(err, closeFiles(files)) }()
 	if err != nil {
 		return credentials, err
 	}
@@ -67,12 +63,12 @@ func (s *session) receiveRenewals() {
 	}
 }
 
-// receiveFiles expects a packet with a descriptor for each of names. The caller closes the files, also after an error.
-func receiveFiles(socket *net.UnixConn, names ...string) (files []*os.File, err error) {
+// receiveFiles reads a packet, which must have a descriptor for each of names. The caller closes the files, also after an error.
+func receiveFiles(socket *net.UnixConn, packet []byte, names ...string) (packetSize int, files []*os.File, err error) {
 	control := make([]byte, unix.CmsgSpace(4*len(names)))
-	_, size, _, _, err := socket.ReadMsgUnix(make([]byte, 1), control)
+	packetSize, size, _, _, err := socket.ReadMsgUnix(packet, control)
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	messages, _ := unix.ParseSocketControlMessage(control[:size]) // The kernel has written them.
 	for _, message := range messages {
@@ -82,9 +78,9 @@ func receiveFiles(socket *net.UnixConn, names ...string) (files []*os.File, err 
 		}
 	}
 	if len(files) != len(names) {
-		return files, fmt.Errorf("the agent has received %d descriptors of credentials, expected %d: raise its RLIMIT_NOFILE (ulimit -n)", len(files), len(names))
+		return packetSize, files, fmt.Errorf("the agent has received %d descriptors, expected %d: raise its RLIMIT_NOFILE (ulimit -n)", len(files), len(names))
 	}
-	return files, nil
+	return packetSize, files, nil
 }
 
 // isAtPath reports whether path names file.

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -34,19 +36,20 @@ func isDisconnected(socket *net.UnixConn) (isClosed bool) {
 	}) != nil || isClosed
 }
 
-// receiveSessionRequest returns an error unless the worker may use this agent.
-func receiveSessionRequest(socket *net.UnixConn, directory string) (configPath string, processID int32, err error) {
+// receiveSessionRequest returns an error unless the worker may use this agent. It sets locks.workerFiles, which the caller closes.
+func receiveSessionRequest(socket *net.UnixConn, directory string, locks *directoryLocks) (configPath string, processID int32, err error) {
 	packet := make([]byte, 2*unix.PathMax)
-	size, readErr := socket.Read(packet)
+	size, files, readErr := receiveFiles(socket, packet, directory, filepath.Dir(directory))
+	locks.workerFiles = files
 	peer, err := getPeer(socket)
-	if err := cmp.Or(readErr, err); err != nil {
-		return "", 0, err
+	if size == 0 || err != nil { // A packet of another version can lack the descriptors.
+		return "", 0, cmp.Or(readErr, err, io.EOF)
 	}
 	if int(peer.Uid) != os.Geteuid() {
 		return "", 0, fmt.Errorf("the process has user ID %d, expected the agent's", peer.Uid)
 	}
 	configPath, err = decodeSessionRequest(packet[:size])
-	return configPath, peer.Pid, cmp.Or(checkDirectory(directory), err)
+	return configPath, peer.Pid, cmp.Or(checkDirectory(directory), err, readErr)
 }
 
 func decodeSessionRequest(packet []byte) (configPath string, err error) {

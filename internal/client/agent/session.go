@@ -33,7 +33,7 @@ type session struct {
 	cancel    context.CancelCauseFunc
 	worker    *engine.Worker
 	cache     *blockcache.Cache
-	losses    *lossFile
+	locks     directoryLocks
 	// credentialPaths names the files that the worker presents.
 	credentialPaths config.Credentials
 
@@ -51,8 +51,13 @@ type session struct {
 	status      uint32
 }
 
-func createSession(socket *net.UnixConn, directory string) (_ *session, err error) {
-	configPath, processID, err := receiveSessionRequest(socket, directory)
+func createSession(socket *net.UnixConn, directory string, locks directoryLocks) (_ *session, err error) {
+	defer func() {
+		if err != nil {
+			locks.closeWorkerFiles()
+		}
+	}()
+	configPath, processID, err := receiveSessionRequest(socket, directory, &locks)
 	if err != nil {
 		return nil, err
 	}
@@ -64,10 +69,10 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 	if err != nil {
 		return nil, err
 	}
-	s := &session{socket: socket, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive, credentialPaths: settings.Credentials}
+	s := &session{socket: socket, locks: locks, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive, credentialPaths: settings.Credentials}
 	s.channels.Store(new([]*channel))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	if s.worker, err = engine.NewWorker(s.ctx, s, settings, configPath, credentials); err != nil {
+	if s.worker, err = engine.NewWorker(s.ctx, s, locks, settings, configPath, credentials); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -86,9 +91,6 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 	if s.memory, err = createSessionMemory(); err != nil {
 		return nil, errors.Join(err, s.notifications.Close())
 	}
-	if s.losses, err = createLossFile(directory); err != nil {
-		return nil, errors.Join(err, s.notifications.Close(), s.memory.closeRegions())
-	}
 	for operation := range engineabi.OperationCount {
 		s.memory.State.ErrorCodes[operation] = int32(engine.GetErrorCode(operation))
 	}
@@ -99,8 +101,9 @@ func createSession(socket *net.UnixConn, directory string) (_ *session, err erro
 
 func (s *session) freeResources() {
 	s.worker.Close()
+	s.locks.closeWorkerFiles()
 	s.lowerStatus(engineabi.SessionClosed)
-	if err := errors.Join(s.notifications.Close(), s.memory.closeRegions(), s.losses.closeFile()); err != nil {
+	if err := errors.Join(s.notifications.Close(), s.memory.closeRegions()); err != nil {
 		engine.GetLogger().Warn("cannot free a session", "error", err)
 	}
 }
@@ -139,7 +142,7 @@ func (s *session) serveRequests() {
 	cacheFile, indexOffset := s.cache.GetFile()
 	info, err := cacheFile.Stat()
 	if err == nil {
-		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.memory.regions[0].File, s.notifications, cacheFile, s.losses.File)
+		err = sendPacket(s.socket, engineabi.SessionReply{CacheSize: info.Size(), CacheIndexOffset: indexOffset, BootTime: int64(s.startTime)}, s.memory.regions[0].File, s.notifications, cacheFile)
 	}
 	if err != nil {
 		s.cancel(err)
@@ -160,9 +163,9 @@ func (s *session) serveRequests() {
 		c.stopServers()
 	}
 	s.servers.Wait()
-	s.losses.addLosses(s.worker.ListLosses()) // The worker looks at that file once the session is closed.
 	s.lowerStatus(engineabi.SessionClosed)
 	s.worker.ReleaseDatabases()
+	s.locks.closeWorkerFiles()
 	_ = s.socket.CloseWrite() // A worker's exit waits for this, unless the worker has ended.
 	close(s.released)
 	<-disconnected
@@ -193,7 +196,6 @@ func (s *session) watchWorker() error {
 			_, _ = s.notifications.Write(binary.NativeEndian.AppendUint64(nil, 1))
 		}
 		s.worker.ReleaseIdleDatabases()
-		s.losses.addLosses(s.worker.ListLosses())
 		hasFiles, err := s.worker.CheckFiles()
 		if err != nil {
 			return err

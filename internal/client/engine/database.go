@@ -159,6 +159,7 @@ func (d *Database) closeVolume() (err error) {
 		if d.handover.usesTakeover.Load() && errors.Is(d.GetFailure(), errClosed) && errors.Is(d.volume.CheckLease(), quorum.ErrTakenOver) {
 			d.recordLoss()
 		}
+		d.updateClaims(ownedClaim, false) // A loss has left a lostClaim.
 		d.volume.CancelDelayedWrites()
 		d.commitMutex.Lock()
 		defer d.commitMutex.Unlock()

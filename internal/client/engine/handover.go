@@ -25,6 +25,7 @@ type handoverState struct {
 	attemptMutex sync.Mutex
 	// usesTakeover is set if any connection's URI has takeover=1.
 	usesTakeover atomic.Bool
+	claimants    claimantSet
 }
 
 // handoverRequest has the times of the first and the latest reply that reported a request.
@@ -126,7 +127,10 @@ func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
 
 // recordLoss keeps the process from asking for the database back.
 func (d *Database) recordLoss() {
-	if d.handover.usesTakeover.Load() {
+	if host.IsAgent {
+		d.updateClaims(lostClaim, true)
+		processRegistry.lostDatabases.CompareAndDelete(d.key, d)
+	} else if d.handover.usesTakeover.Load() {
 		processRegistry.lostDatabases.Store(d.key, nil)
 	}
 }

@@ -38,9 +38,7 @@ func (s *Session) decodeOpenRequest(c Call) OpenRequest {
 		request.Parameters.Add(fields[0], fields[1])
 	}
 	if s.worker != nil {
-		if request.manager = s.worker.manager; request.Parameters.Get(takeoverParameter) == "1" {
-			s.worker.recordTakeover(request.Name)
-		}
+		request.manager, request.worker = s.worker.manager, s.worker
 	}
 	return request
 }
@@ -67,6 +65,11 @@ func (s *Session) openNewFile(c Call) (*file, error) {
 	database, err := s.acquireForFile(request, c)
 	if err != nil {
 		return nil, err
+	}
+	if request.usesTakeover() {
+		if err := database.addClaimant(s.worker); err != nil {
+			return nil, request.recordError(errors.Join(err, database.Release()))
+		}
 	}
 	return createFile(database, request, c.State)
 }

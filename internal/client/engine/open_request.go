@@ -54,6 +54,12 @@ type OpenRequest struct {
 	isInDestructor bool
 	// manager, unless it is nil, replaces the config parameter.
 	manager *volume.Manager
+	// worker is nil unless the request is a worker's.
+	worker *Worker
+}
+
+func (request OpenRequest) usesTakeover() bool {
+	return request.Parameters.Get(takeoverParameter) == "1"
 }
 
 func (request OpenRequest) allowsReacquisition() bool {

@@ -41,9 +41,8 @@ type registry struct {
 	// lostDatabases has the key of each database that the process opened with takeover=1, and then lost to another
 	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
 	// The value is nil, or a Database that has released its lease for a handover and may regain it.
+	// The agent has only the latter; see worker_takeovers.go.
 	lostDatabases sync.Map
-	// takeoverCounts has the number of workers that keep each such record alive in the agent.
-	takeoverCounts map[databaseKey]int
 
 	isExiting    atomic.Bool
 	failureCount atomic.Uint64
@@ -57,7 +56,6 @@ var processRegistry = registry{
 	configs:               map[*volume.Manager]*config.Client{},
 	keyrings:              map[keyringID]*keyring{},
 	databases:             map[databaseKey]*Database{},
-	takeoverCounts:        map[databaseKey]int{},
 }
 
 // Acquire returns the process's Database for request, taking the lease if
@@ -116,13 +114,14 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 	if request.isReader() {
 		return openReader(ctx, key, request.getLockName())
 	}
-	// A handover takes more than one round trip. lock_timeout=0 then applies once the process has lost the database.
-	if _, isLost := r.lostDatabases.Load(key); options.RequestsHandover && !isLost && options.LockTimeout != nil && *options.LockTimeout == 0 {
-		options.LockTimeout = nil
-	}
 	startTime, lockTimeout, usesTakeover := time.Now(), options.LockTimeout, options.RequestsHandover
+	// A handover takes more than one round trip. lock_timeout=0 then applies once the process has lost the database.
+	if usesTakeover && lockTimeout != nil && *lockTimeout == 0 && !r.hasLostDatabase(key, request.worker) {
+		options.LockTimeout, lockTimeout = nil, nil
+	}
 	for {
-		database, isNew := r.addReference(key, &options)
+		options.RequestsHandover = usesTakeover
+		database, isNew := r.addReference(key, &options, request.worker)
 		if usesTakeover {
 			database.handover.usesTakeover.Store(true)
 		}
@@ -225,13 +224,29 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 	return volume.NewManager(client, options), nil
 }
 
-// addReference also clears options.RequestsHandover for a database that the process has lost.
-func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions) (database *Database, isNew bool) {
+// hasLostDatabase reports whether takeover=1 has no effect for key. worker is nil without an agent.
+func (r *registry) hasLostDatabase(key databaseKey, worker *Worker) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if _, isLost := r.lostDatabases.Load(key); isLost {
-		options.RequestsHandover = false
+	return r.hasLostDatabaseLocked(key, worker)
+}
+
+func (r *registry) hasLostDatabaseLocked(key databaseKey, worker *Worker) bool {
+	if worker == nil {
+		_, isLost := r.lostDatabases.Load(key)
+		return isLost
 	}
+	if database := r.databases[key]; database != nil && database.isOpened() { // The open joins it, or asks again after its close.
+		return false
+	}
+	return worker.inheritClaim(key.name, lostClaim) || worker.inheritClaim(key.name, ownedClaim)
+}
+
+// addReference also clears options.RequestsHandover for a database that the process has lost.
+func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions, worker *Worker) (database *Database, isNew bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	options.RequestsHandover = options.RequestsHandover && !r.hasLostDatabaseLocked(key, worker)
 	database = r.databases[key]
 	if isNew = database == nil; isNew {
 		database = newDatabase(key)

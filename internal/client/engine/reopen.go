@@ -145,7 +145,7 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 	if s.worker == nil {
 		request.manager = s.files.getValue(c.Handle).database.key.manager
 	}
-	usesTakeover := request.Parameters.Get(takeoverParameter) == "1"
+	usesTakeover := request.usesTakeover()
 	request.Parameters.Del(takeoverParameter)
 	request.Parameters.Del(lockTimeoutParameter) // The default waits for the lease of an agent that has crashed.
 	if c.Argument&engineabi.OpenAfterFailure != 0 {
@@ -157,11 +157,6 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 		database, err = processRegistry.acquireDatabase(s.getContext(), request)
 	}
 	hasOtherOwner := errors.Is(err, quorum.ErrLocked) && !isLockedBy(err, previous)
-	if usesTakeover && hasOtherOwner { // An agent that has crashed could not record that.
-		processRegistry.lostDatabases.Store(databaseKey{request.manager, request.Name}, nil)
-	} else if usesTakeover && err == nil {
-		database.handover.usesTakeover.Store(true)
-	}
 	switch {
 	case errors.Is(err, quorum.ErrNotFound):
 		return nil, request.recordError(errReplaced)
@@ -182,6 +177,9 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 		err = database.checkSameDatabase(previous)
 	default:
 		err = errOtherOwner
+	}
+	if err == nil && usesTakeover {
+		err = database.addClaimant(s.worker)
 	}
 	if f.isCacheStale = true; err == nil && c.Argument&engineabi.OpenWithWAL != 0 {
 		err = f.resumeWAL(c.Offset)

@@ -110,7 +110,8 @@ func (d *Database) awaitAbandonedCommits(ctx context.Context) error {
 // AbortFile discards the transaction of a file without a running call, releases its locks, and closes it. The engine then no longer reads its FileState.
 func (w *Worker) AbortFile(handle uint32) {
 	f := w.session.files.getValue(handle)
-	f.discardWrites() // The placeholder claims no lock, so repairLocks may release them from here on.
+	f.discardWrites()                  // The placeholder claims no lock, so repairLocks may release them from here on.
+	f.database.removeClaimant(w, true) // The connection still counts on the lease.
 	placeholder := f.database.replaceConnection(f)
 	f.abortTransaction()
 	w.removeFile(handle, f)

@@ -19,8 +19,6 @@ const retentionPeriod = time.Second
 type WorkerPeer interface {
 	// IsEnding reports whether the worker's context has ended, or is about to because the process has ended or has left the session.
 	IsEnding() bool
-	// HasEarlierLoss reports whether ListLosses has returned id, in any agent, for a process that still runs.
-	HasEarlierLoss(id string) bool
 }
 
 // Worker is the Session of another process. It trusts nothing that this process can write; see validation.go.
@@ -29,25 +27,24 @@ type Worker struct {
 	session Session
 	ctx     context.Context
 	peer    WorkerPeer
+	claims  ClaimStore
 	manager *volume.Manager
 
 	mutex sync.Mutex
 	// closeTimes has a reference to each of its keys.
 	closeTimes map[*Database]time.Time
-	// takeoverKeys has the databases that the worker has opened with takeover=1. The registry's mutex guards it.
-	takeoverKeys map[databaseKey]bool
 	// placeholders reserve the holders of aborted files, which the worker may still use for one lock operation.
 	placeholders []*file
 	releases     sync.WaitGroup
 }
 
 // NewWorker returns a worker with settings, the content of configPath. The end of ctx cancels its opens and its waits. The caller calls Close.
-func NewWorker(ctx context.Context, peer WorkerPeer, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
+func NewWorker(ctx context.Context, peer WorkerPeer, claims ClaimStore, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
 	holder, err := joinKeyring(settings, configPath, credentials)
 	if err != nil {
 		return nil, err
 	}
-	w := &Worker{keyHolder: holder, ctx: ctx, peer: peer, manager: holder.keyring.manager, closeTimes: map[*Database]time.Time{}, takeoverKeys: map[databaseKey]bool{}}
+	w := &Worker{keyHolder: holder, ctx: ctx, peer: peer, claims: claims, manager: holder.keyring.manager, closeTimes: map[*Database]time.Time{}}
 	w.session.worker = w
 	return w, nil
 }
@@ -129,6 +126,9 @@ func (w *Worker) releaseDatabases(minAge time.Duration) {
 func (w *Worker) ReleaseDatabases() {
 	w.releaseDatabases(0)
 	w.releases.Wait()
+	for _, d := range processRegistry.listDatabases() {
+		d.removeClaimant(w, d.GetFailure() != nil || d.getHandoverRequest() != nil)
+	}
 }
 
 // Close follows ReleaseDatabases, once the process can no longer write to a lock table for this session.
@@ -138,7 +138,6 @@ func (w *Worker) Close() {
 		f.abortTransaction()
 		f.database.removeConnection(f)
 	}
-	w.forgetTakeovers()
 }
 
 // HasRunningTransaction reports whether any connection of the worker is inside a transaction.

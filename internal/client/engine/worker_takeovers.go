@@ -1,54 +1,95 @@
 package engine
 
 import (
-	"crypto/sha256"
 	"fmt"
+	"sync"
 )
 
-// computeLossID returns a text that is the same for every agent.
-func (w *Worker) computeLossID(name string) string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", w.keyring.id, name)))
+// A server asks for a handover only if none of its running workers has a claim on the database. A worker gets a claim before its open with
+// takeover=1 returns, and only a deliberate release of the lease ends that. So no record has to be written between a loss and a crash of the agent.
+
+// ClaimStore holds the claims of one worker until its exit, whatever happens to the agent.
+type ClaimStore interface {
+	SetClaim(id string, isHeld bool) error
+	// HasClaim reports whether any running worker of the server holds id.
+	HasClaim(id string) bool
 }
 
-// recordTakeover makes the agent remember a loss of the database for as long as any worker runs that has asked for it.
-func (w *Worker) recordTakeover(name string) {
-	r, key := &processRegistry, databaseKey{w.manager, name}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if w.takeoverKeys[key] {
-		return
+type claimKind int
+
+const (
+	// ownedClaim means that the server has had the lease, and has not released it deliberately since.
+	ownedClaim claimKind = iota
+	// lostClaim means that another server has taken the database. Nothing ends it, so it outlasts a later ownership.
+	lostClaim
+)
+
+// claimantSet has the workers whose ownedClaim ends with a deliberate release of a Database.
+type claimantSet struct {
+	mutex   sync.Mutex
+	workers map[*Worker]bool
+}
+
+// getClaimID returns a text that is the same for every agent.
+func (w *Worker) getClaimID(name string, kind claimKind) string {
+	return fmt.Sprintf("%q %q %d", w.keyring.id, name, kind)
+}
+
+// updateClaim ignores an error, as after the end of the session: addClaimant has shown that the store works.
+func (w *Worker) updateClaim(name string, kind claimKind, isHeld bool) {
+	_ = w.claims.SetClaim(w.getClaimID(name, kind), isHeld)
+}
+
+// inheritClaim gives w the claim if any worker has it, so that it lasts as long as any worker that uses takeover=1 for name.
+func (w *Worker) inheritClaim(name string, kind claimKind) (isClaimed bool) {
+	if isClaimed = w.claims.HasClaim(w.getClaimID(name, kind)); isClaimed {
+		w.updateClaim(name, kind, true)
 	}
-	w.takeoverKeys[key] = true
-	switch r.takeoverCounts[key]++; {
-	case r.takeoverCounts[key] > 1:
-	case w.peer.HasEarlierLoss(w.computeLossID(name)):
-		r.lostDatabases.Store(key, nil)
-	default:
-		r.lostDatabases.Delete(key) // Any loss has followed the end of the last such worker.
+	return isClaimed
+}
+
+// addClaimant precedes the success of each open with takeover=1. w is nil without an agent.
+func (d *Database) addClaimant(w *Worker) error {
+	if d.handover.usesTakeover.Store(true); w == nil || d.isReader {
+		return nil
+	}
+	set := &d.handover.claimants
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.workers[w] {
+		return nil
+	}
+	w.inheritClaim(d.key.name, lostClaim)
+	if err := w.claims.SetClaim(w.getClaimID(d.key.name, ownedClaim), true); err != nil || d.GetFailure() != nil {
+		return err
+	}
+	if set.workers == nil {
+		set.workers = map[*Worker]bool{}
+	}
+	set.workers[w] = true
+	return nil
+}
+
+// removeClaimant precedes the end of w's session. With keepsClaim, only a later session of that process can end the claim.
+func (d *Database) removeClaimant(w *Worker, keepsClaim bool) {
+	set := &d.handover.claimants
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	isClaimant := set.workers[w]
+	if delete(set.workers, w); isClaimant && !keepsClaim {
+		w.updateClaim(d.key.name, ownedClaim, false)
+		d.updateClaimsLocked(ownedClaim, true) // Another claimant can be a later session of the same process.
 	}
 }
 
-// ListLosses returns an ID for each database that the worker has opened with takeover=1, and that the agent has lost.
-func (w *Worker) ListLosses() (ids []string) {
-	r := &processRegistry
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for key := range w.takeoverKeys {
-		if pending, isLost := r.lostDatabases.Load(key); isLost && pending == nil {
-			ids = append(ids, w.computeLossID(key.name))
-		}
-	}
-	return ids
+func (d *Database) updateClaims(kind claimKind, isHeld bool) {
+	d.handover.claimants.mutex.Lock()
+	defer d.handover.claimants.mutex.Unlock()
+	d.updateClaimsLocked(kind, isHeld)
 }
 
-func (w *Worker) forgetTakeovers() {
-	r := &processRegistry
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for key := range w.takeoverKeys {
-		if r.takeoverCounts[key]--; r.takeoverCounts[key] == 0 {
-			delete(r.takeoverCounts, key)
-			r.lostDatabases.Delete(key)
-		}
+func (d *Database) updateClaimsLocked(kind claimKind, isHeld bool) {
+	for w := range d.handover.claimants.workers {
+		w.updateClaim(d.key.name, kind, isHeld)
 	}
 }

@@ -16,13 +16,14 @@ const (
 	// HeartbeatMilliseconds is the interval of both sides' heartbeats.
 	HeartbeatMilliseconds = 200
 	// SessionDescriptorCount is the number of descriptors of a SessionReply.
-	SessionDescriptorCount = 4
+	SessionDescriptorCount = 3
 	// AgentTimeoutSeconds is how long a worker waits for an agent that is stopped, starting or exiting.
 	AgentTimeoutSeconds = 30
 )
 
 // SessionRequest and the absolute path of client.json are a worker's first packet. In every version it starts with Version,
 // and an answer without descriptors is the text of an error, unless it starts with a NUL.
+// The packet has descriptors of the agent's directory and of its parent, which the worker keeps until its exit. See agent/directory_locks.go.
 //
 // That NUL is followed by the paths of the authority's certificate, the certificate and the key, each with a final NUL.
 // The worker opens them, and sends one byte with the three descriptors.
@@ -31,7 +32,7 @@ type SessionRequest struct {
 	ConfigDevice, ConfigInode uint64
 }
 
-// SessionReply has four descriptors: the SessionMemory, an eventfd for notifications, the block cache, and the file of lost takeovers.
+// SessionReply has three descriptors: the SessionMemory, an eventfd for notifications, and the block cache.
 // Each later packet precedes the completion of an OpOpen, and has a channel's index and the database's memory file.
 type SessionReply struct {
 	CacheSize, CacheIndexOffset int64

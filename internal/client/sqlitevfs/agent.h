@@ -22,7 +22,6 @@ typedef struct picket_session {
     struct picket_session *next;
     const char *config_path;
     int socket, notifier;
-    int loss_file; // See agent/loss_file.go.
     picket_session_memory *memory;
     char *cache_memory;
     picket_session_reply reply;
@@ -38,6 +37,7 @@ typedef struct picket_session {
 // agent_start.c
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count);
 bool picket_connect_agent(picket_session *session, int64_t deadline, char *error);
+void picket_close_claim_directories(void);
 void picket_present_renewal(picket_session *session);
 
 // agent_session.c

@@ -47,9 +47,6 @@ static void disconnect_session(picket_session *session) {
     }
     close(socket);
     close(session->notifier);
-    if (lseek(session->loss_file, 0, SEEK_CUR) <= 0) { // The agent has written no line.
-        close(__atomic_exchange_n(&session->loss_file, -1, __ATOMIC_SEQ_CST));
-    }
 }
 
 // A child must not write to its parent's memory, nor hide the parent's end by keeping the socket.
@@ -58,8 +55,8 @@ static void disconnect_child(void) {
     picket_heartbeat_thread_count = 0;
     for (; sessions != NULL; sessions = sessions->next) {
         disconnect_session(sessions);
-        close(sessions->loss_file);
     }
+    picket_close_claim_directories();
 }
 
 __attribute__((constructor)) static void register_fork_handler(void) {
@@ -211,7 +208,7 @@ static picket_session *connect_session_locked(const char *config_path, int64_t d
         session->next = sessions;
     }
     session->config_path = config_path;
-    session->socket = session->notifier = session->loss_file = -1;
+    session->socket = session->notifier = -1;
     session->memory = NULL;
     STORE(sessions, session);
     pthread_mutex_unlock(&mutex);

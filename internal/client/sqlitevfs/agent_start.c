@@ -19,13 +19,62 @@
 #include "agent.h"
 #include "register.h"
 
-enum { MAX_ATTEMPT_COUNT = 5, CREDENTIAL_COUNT = 3 };
+enum { MAX_ATTEMPT_COUNT = 5, CREDENTIAL_COUNT = 3, CLAIM_DIRECTORY_COUNT = 2 };
 enum { MIN_ANSWER_MILLISECONDS = 5000 };
 typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
 
 #define FAIL(...) (snprintf(error, TEXT_CAPACITY, __VA_ARGS__), ATTEMPT_FAILED)
 
 const char *picket_library_path;
+
+// The agent's directory and its parent. Their locks, which any agent sets, last until this process
+// closes them. See agent/directory_locks.go. Only one thread at a time connects a session.
+static int claim_directories[CLAIM_DIRECTORY_COUNT] = {-1, -1};
+
+void picket_close_claim_directories(void) {
+    for (int index = 0; index < CLAIM_DIRECTORY_COUNT; index++) {
+        close(__atomic_exchange_n(&claim_directories[index], -1, __ATOMIC_SEQ_CST));
+    }
+}
+
+// Keeps *descriptor if path still names its file.
+static bool refresh_directory(int *descriptor, const char *path) {
+    struct stat held, named;
+    if (fstat(*descriptor, &held) == 0 && stat(path, &named) == 0 && held.st_dev == named.st_dev &&
+        held.st_ino == named.st_ino) {
+        return true;
+    }
+    int opened = open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (opened >= 0) {
+        close(__atomic_exchange_n(descriptor, opened, __ATOMIC_SEQ_CST));
+    }
+    return opened >= 0;
+}
+
+static bool open_claim_directories(const char *socket_path) {
+    char directory[sizeof(struct sockaddr_un)], parent[sizeof directory + sizeof "/.."];
+    sprintf(directory, "%.*s", (int)(strrchr(socket_path, '/') - socket_path), socket_path);
+    sprintf(parent, "%s/..", directory);
+    return refresh_directory(&claim_directories[0], directory) &&
+           (refresh_directory(&claim_directories[1], parent) ||
+            (errno == EACCES && refresh_directory(&claim_directories[1], directory)));
+}
+
+// count is at most CREDENTIAL_COUNT. Returns the result of sendmsg.
+static int send_packet(int socket, struct iovec *parts, int part_count, const int *descriptors,
+                       int count) {
+    _Alignas(struct cmsghdr) char control[CMSG_SPACE(CREDENTIAL_COUNT * sizeof(int))] = {0};
+    struct msghdr message = {.msg_iov = parts,
+                             .msg_iovlen = part_count,
+                             .msg_control = control,
+                             .msg_controllen = CMSG_SPACE(count * sizeof(int))};
+    struct cmsghdr *header = CMSG_FIRSTHDR(&message);
+    *header = (struct cmsghdr){.cmsg_len = CMSG_LEN(count * sizeof(int)),
+                               .cmsg_level = SOL_SOCKET,
+                               .cmsg_type = SCM_RIGHTS};
+    memcpy(CMSG_DATA(header), descriptors, count * sizeof(int));
+    return sendmsg(socket, &message, MSG_NOSIGNAL);
+}
 
 // Returns the size of the packet, or -1. It stores the descriptors only if there are count of them.
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count) {
@@ -116,7 +165,6 @@ static bool start_agent(char *error) {
 static attempt_result map_session(picket_session *session, const int *descriptors, char *error) {
     size_t cache_size = session->reply.cache_size;
     session->notifier = descriptors[1];
-    session->loss_file = descriptors[3];
     char *cache = mmap(NULL, cache_size, PROT_READ, MAP_SHARED, descriptors[2], 0);
     void *memory =
         mmap(NULL, sizeof *session->memory, PROT_READ | PROT_WRITE, MAP_SHARED, descriptors[0], 0);
@@ -171,17 +219,8 @@ static uint64_t compute_credential_version(const picket_session *session) {
 // Proves that this process can read its key. Returns the result of sendmsg, or -1 and the path of a
 // file that cannot be opened.
 static int send_credentials(picket_session *session, const char **failed_path) {
-    _Alignas(struct cmsghdr) char control[CMSG_SPACE(CREDENTIAL_COUNT * sizeof(int))] = {0};
-    struct msghdr message = {.msg_iov = &(struct iovec){"", 1},
-                             .msg_iovlen = 1,
-                             .msg_control = control,
-                             .msg_controllen = sizeof control};
-    struct cmsghdr *header = CMSG_FIRSTHDR(&message);
-    *header = (struct cmsghdr){.cmsg_len = CMSG_LEN(CREDENTIAL_COUNT * sizeof(int)),
-                               .cmsg_level = SOL_SOCKET,
-                               .cmsg_type = SCM_RIGHTS};
     uint64_t version = compute_credential_version(session);
-    int *files = (int *)CMSG_DATA(header), count = 0, size = -1;
+    int files[CREDENTIAL_COUNT], count = 0, size = -1;
     const char *path = session->credential_paths;
     for (; count < CREDENTIAL_COUNT; count++, path += strlen(path) + 1) {
         if ((files[count] = open(path, O_RDONLY | O_CLOEXEC | O_NONBLOCK)) < 0) {
@@ -190,7 +229,7 @@ static int send_credentials(picket_session *session, const char **failed_path) {
         }
     }
     if (count == CREDENTIAL_COUNT &&
-        (size = sendmsg(session->socket, &message, MSG_NOSIGNAL)) > 0) {
+        (size = send_packet(session->socket, &(struct iovec){"", 1}, 1, files, count)) > 0) {
         session->credential_version = version;
     }
     int code = errno;
@@ -234,7 +273,8 @@ static attempt_result request_session(picket_session *session, const struct sock
         socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
     if (descriptor < 0 ||
         connect(descriptor, (const struct sockaddr *)address, sizeof *address) != 0 ||
-        getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) != 0) {
+        getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) != 0 ||
+        !open_claim_directories(address->sun_path)) {
         return errno == ENOENT || errno == ECONNREFUSED || errno == EAGAIN
                    ? AGENT_ABSENT
                    : FAIL("connect to the agent at %s: %m", address->sun_path);
@@ -247,8 +287,7 @@ static attempt_result request_session(picket_session *session, const struct sock
     struct iovec parts[] = {{&request, sizeof request},
                             {(char *)session->config_path, strlen(session->config_path)}};
     int descriptors[SESSION_DESCRIPTOR_COUNT] = {-1};
-    int size =
-        sendmsg(descriptor, &(struct msghdr){.msg_iov = parts, .msg_iovlen = 2}, MSG_NOSIGNAL);
+    int size = send_packet(descriptor, parts, 2, claim_directories, CLAIM_DIRECTORY_COUNT);
     size = receive_answer(descriptor, size, deadline, descriptors, error);
     int64_t send_time = picket_read_boot_time();
     if (size > 0 && error[0] == '\0') {

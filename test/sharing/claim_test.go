@@ -1,0 +1,74 @@
+package sharing_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
+)
+
+const takeoverURI = "orders?share=host&takeover=1"
+
+// hasClaims reports whether any worker of host has a claim on a database.
+func hasClaims(t *testing.T, host *harness.Host) bool {
+	t.Helper()
+	directory, err := os.Open(host.AgentDirectory)
+	require.NoError(t, err)
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	require.NoError(t, unix.FcntlFlock(directory.Fd(), unix.F_OFD_GETLK, &lock))
+	require.NoError(t, directory.Close())
+	return lock.Type != unix.F_UNLCK
+}
+
+// The worker that loses the database makes no call, so no agent learns of the loss from it.
+func TestIdleWorkerKeepsItsServerFromTakingADatabaseBack(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"drain-before", "kill-before", "kill-after", "delete-directory"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, "--lease", "2s")
+			host := cluster.NewHost()
+			host.StartClient(harness.Extension, takeoverURI).MustExecute("CREATE TABLE item(id)")
+			switch fault {
+			case "drain-before":
+				stopAgent(host)
+			case "kill-before":
+				killAgent(host)
+			}
+			successor := cluster.StartClient(harness.Driver, "orders?takeover=1")
+			successor.MustExecute(insertItem(1))
+			switch fault {
+			case "kill-after":
+				killAgent(host)
+			case "delete-directory":
+				require.NoError(t, os.RemoveAll(host.AgentDirectory))
+				require.NoError(t, os.Mkdir(host.AgentDirectory, 0o700))
+				require.NoError(t, os.Symlink(harness.BuildPicket(t), filepath.Join(host.AgentDirectory, "picket")))
+			}
+			expectError(t, host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0"), sqlclient.CodeBusy, "", selectItems)
+			successor.MustExecute(insertItem(2))
+		})
+	}
+}
+
+func TestDeliberateReleaseAfterARestartOfTheAgentIsNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--lease", "2s")
+	host := cluster.NewHost()
+	worker := host.StartClient(harness.Extension, takeoverURI)
+	worker.MustExecute("CREATE TABLE item(id)")
+	host.SignalAgent(syscall.SIGTERM)
+	host.WaitForAgentExit()
+	require.True(t, hasClaims(t, host))
+	worker.MustExecute(insertItem(1))
+	worker.MustClose()
+	waitForFlag(t, "the end of the claim", func() bool { return !hasClaims(t, host) })
+	cluster.StartClient(harness.Driver, "orders?lock_timeout=60s").MustExecute(insertItem(2))
+	worker.ExpectOutput(selectItems, "1,2")
+}
