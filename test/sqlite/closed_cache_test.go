@@ -10,7 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-func TestKnownBugOpenWithoutWriteDiscardsCachedBlocks(t *testing.T) {
+func TestCachedBlocksAfterAnOpenWithoutWrite(t *testing.T) {
 	t.Parallel()
 	const rowCount, scanItems = 200, "SELECT count(*) FROM item WHERE value != ''"
 	cluster := startCluster(t)
@@ -35,6 +35,10 @@ func TestKnownBugOpenWithoutWriteDiscardsCachedBlocks(t *testing.T) {
 		if blockCount := countFetchedBlocks(); blockCount > 0 {
 			violation = fmt.Errorf("the scan has fetched %d blocks, expected 0", blockCount)
 		}
-		knownbug.ExpectFailure(t, "an open that writes nothing discards the cached blocks of a closed database", violation)
+		if name == "reader" {
+			require.NoError(t, violation)
+		} else {
+			knownbug.ExpectFailure(t, "another process's open that writes nothing discards the cached blocks of a closed database", violation)
+		}
 	})
 }

@@ -40,7 +40,11 @@ func (s *committedState) recoverState(d *database, recovery *quorum.Recovery) (e
 		return err
 	}
 	s.manager.adjustOpenCount(s.cache, 1)
-	s.namespace.Store(s.manager.acquireNamespace(d.name, recovery))
+	if _, isReader := d.session.(readerSession); isReader { // The blocks of a closed volume remain for the next owner.
+		s.dropCacheLocked()
+	} else {
+		s.namespace.Store(s.manager.acquireNamespace(d.name, recovery))
+	}
 	s.size.Store(int64(s.memtable.head.Size))
 	s.accountMemtable(0, s.memtable.memorySize)
 	return nil
