@@ -14,7 +14,7 @@ A tester found the second fix incomplete: the draining agent could commit during
 
 A reopen at the exclusive lock was rejected for the fourth: SQLite takes that lock at each close too, which would start an agent.
 
-A transaction that waits for a connection in another thread still fails after the drain's 5 s, and a goroutine can change its thread. Letting all threads stay would keep a busy worker from ever draining. `TestDrainLetsATransactionWaitForAnotherThread` is the expected failure.
+A transaction that waits for another thread [has its own fix](bug-drain-fails-waiting-transaction.md).
 An open that fails in an outage after its barrier can still end the lineage.
 
 The cost is that the agent finishes an open whose worker has died, and that a connection can wait for a draining agent's lease where it failed at once. The speed was not measured.

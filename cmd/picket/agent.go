@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,6 +34,8 @@ func newAgentCommand() *cobra.Command {
 				return err
 			}
 			if !detaches {
+				// agent.pid names a draining agent too, so a repeated SIGTERM must not end its transactions.
+				signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 				heapgoal.Follow(engine.GetHeapGoal)
 				return agent.Run(command.Context(), options)
 			}

@@ -3,7 +3,6 @@ package sharing_test
 import (
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -63,8 +62,7 @@ func TestDeliberateReleaseAfterARestartOfTheAgentIsNoLoss(t *testing.T) {
 	host := cluster.NewHost()
 	worker := host.StartClient(harness.Extension, takeoverURI)
 	worker.MustExecute("CREATE TABLE item(id)")
-	host.SignalAgent(syscall.SIGTERM)
-	host.WaitForAgentExit()
+	stopAgent(host)
 	require.True(t, hasClaims(t, host))
 	worker.MustExecute(insertItem(1))
 	worker.MustClose()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -33,11 +33,30 @@ func TestDrainLetsATransactionWaitForAnotherThread(t *testing.T) {
 	t.Parallel()
 	host := harness.StartCluster(t).NewHost()
 	host.StartClient(harness.Extension, "orders?share=host").MustExecute("CREATE TABLE item(id INTEGER PRIMARY KEY)", insertItem(1))
-	output, err := host.NewCommand(harness.RequirePython(t), harness.GetRootDirectory()+"/test/sharing/testdata/drain.py", harness.BuildExtension(t), "thread").CombinedOutput()
-	if err != nil {
-		require.Contains(t, string(output), "disk I/O error")
+	runScript(t, host, "drain.py", "thread")
+}
+
+func TestOpenOutlastsRepeatedDrains(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	host, owner := cluster.NewHost(), cluster.StartClient(harness.Driver, "orders")
+	owner.MustExecute("CREATE TABLE item(id)", insertItem(1))
+	waitForItems := startStatements(host.StartClient(harness.Extension, "orders?share=host&lock_timeout=60s"), selectItems)
+	var drainedID int
+	for range 3 {
+		waitForFlag(t, "the open in the next agent", func() bool {
+			processID := host.FindAgent()
+			mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", processID))
+			return processID != drainedID && strings.Contains(string(mappings), "picket-database")
+		})
+		drainedID = host.FindAgent()
+		host.SignalAgent(syscall.SIGTERM)
 	}
-	knownbug.ExpectFailure(t, "the agent's drain fails a transaction that waits for another thread", err)
+	waitForFlag(t, "the end of the last drain", func() bool { return host.FindAgent() != drainedID })
+	owner.MustClose()
+	output, err := waitForItems()
+	require.NoError(t, err)
+	require.Equal(t, "1", output)
 }
 
 func TestConnectionWaitsForAnAgentWhoseDirectoryIsDeleted(t *testing.T) {

@@ -4,6 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -48,6 +51,41 @@ func TestReacquisitionAfterAMoveOfSchemaPages(t *testing.T) {
 	job.MustExecute(insertItem(1))
 	job.MustClose()
 	pooled.ExpectOutput(selectItems, "1")
+}
+
+func TestLastErrorHasTheCauseOfAFailedReacquisition(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	pooled, job := cluster.StartClient(harness.Extension, "orders?reacquire=1"), cluster.StartClient(harness.Driver, "orders?takeover=1")
+	pooled.MustExecute("CREATE TABLE item(id)")
+	job.MustExecute(insertItem(1))
+	job.MustClose()
+	cluster.MustRunPicket("db", "delete", "orders")
+	for range 2 {
+		expectError(t, pooled, sqlclient.CodeIOError, "must be closed", selectItems)
+		require.Contains(t, pooled.MustExecute("PRAGMA picket_last_error"), "deleted or replaced")
+	}
+}
+
+// The patch makes the handover precede the open's read of the schema.
+func TestOpenNamesAHandoverThatClosesItsVolume(t *testing.T) {
+	t.Parallel()
+	programPath := harness.BuildPatchedProgram(t, harness.ClientPackage,
+		harness.Patch{Path: enginePath + "reopen.go", Function: "trackSchema", Statement: "d.waitForFailure()"},
+		harness.Patch{Path: enginePath + "injected.go", Declarations: `package engine; import "time"
+			func (d *Database) waitForFailure() { for d.GetFailure() == nil { time.Sleep(time.Millisecond) } }`})
+	cluster := harness.StartCluster(t)
+	job := cluster.StartClient(harness.Driver, "orders?takeover=1")
+	job.MustExecute("CREATE TABLE item(id)")
+	job.MustClose()
+	waitForOpen := startStatements(cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: "orders?reacquire=1&owner_address=opener", ProgramPath: programPath}), selectItems)
+	waitForFlag(t, "the opener's lease", func() bool {
+		owner, _ := picket.GetOwner(t.Context(), "orders?config="+cluster.ClientConfigPath)
+		return owner != nil && owner.Address == "opener"
+	})
+	job.MustExecute(insertItem(1))
+	_, err := waitForOpen()
+	require.ErrorContains(t, err, "handed over")
 }
 
 func TestCloseAfterATakeoverCountsAsALoss(t *testing.T) {

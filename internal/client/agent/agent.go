@@ -22,8 +22,6 @@ import (
 const (
 	heartbeatInterval = engineabi.HeartbeatMilliseconds * time.Millisecond
 	pollInterval      = 10 * time.Millisecond
-	// drainTimeout is how long an exiting agent waits for running transactions.
-	drainTimeout = 5 * time.Second
 )
 
 // Options configures an agent.
@@ -142,33 +140,5 @@ func (s *server) serveWorker(socket *net.UnixConn) {
 	if s.addSession(current) { // Otherwise the worker tries the next agent.
 		defer s.removeSession(current)
 		current.serveRequests()
-	}
-}
-
-func (s *server) drainSessions() {
-	s.mutex.Lock()
-	s.isDraining = true
-	s.mutex.Unlock()
-	sessions := s.listSessions()
-	endSessions(sessions, drainTimeout, nil)
-	for _, current := range sessions {
-		<-current.released
-	}
-}
-
-// endSessions lets the running transactions end, for timeout at most, and then cancels sessions with cause.
-func endSessions(sessions []*session, timeout time.Duration, cause error) {
-	for _, current := range sessions {
-		current.lowerStatus(engineabi.SessionDraining)
-	}
-	// A transaction that has just found its session active takes its first lock a moment later.
-	const minIdlePollCount = 5
-	for deadline, idleCount := time.Now().Add(timeout), 0; len(sessions) > 0 && idleCount < minIdlePollCount && time.Now().Before(deadline); idleCount++ {
-		if time.Sleep(pollInterval); slices.ContainsFunc(sessions, func(current *session) bool { return current.worker.HasRunningTransaction() }) {
-			idleCount = 0
-		}
-	}
-	for _, current := range sessions {
-		current.cancel(cause)
 	}
 }

@@ -175,7 +175,7 @@ func (s *session) serveRequests() {
 func (s *session) watchCredentials() {
 	for clock.Sleep(s.ctx, engine.CredentialCheckInterval) == nil {
 		if err := s.worker.CheckCredentials(); err != nil {
-			endSessions([]*session{s}, engine.CredentialCheckInterval, err)
+			s.drainSession(engine.CredentialCheckInterval, err)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
 
@@ -104,6 +107,14 @@ func (d *Database) checkHandover() error {
 	d.handover.attemptMutex.Lock()
 	defer d.handover.attemptMutex.Unlock()
 	return d.GetFailure()
+}
+
+// explainClose returns err, or the failure of d if err only says that the volume is closed. A handover closes it under calls that have no lock.
+func (d *Database) explainClose(err error) error {
+	if !errors.Is(err, volume.ErrClosed) || errors.Is(err, quorum.ErrUnknownOutcome) {
+		return err
+	}
+	return cmp.Or(d.checkHandover(), err)
 }
 
 func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {

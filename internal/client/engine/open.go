@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -49,6 +50,9 @@ func (s *Session) openFile(c Call) error {
 		open = s.reopenFile
 	}
 	f, err := open(c)
+	if errors.Is(err, context.Canceled) && s.getContext().Err() != nil {
+		err = errSessionEnded
+	}
 	if err != nil {
 		return openError{err}
 	}
@@ -90,6 +94,7 @@ func createFile(database *Database, request OpenRequest, sharedState *engineabi.
 		err = database.addConnection(f)
 	}
 	if err != nil {
+		err = database.explainClose(err)
 		return nil, request.recordError(errors.Join(err, database.Release()))
 	}
 	return f, nil

@@ -186,6 +186,7 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 	}
 	if err != nil {
 		f.abortTransaction()
+		err = database.explainClose(err)
 		return nil, request.recordError(errors.Join(err, f.close()))
 	}
 	f.publishState(false)

@@ -142,7 +142,7 @@ func convertError(f *file, defaultCode int, err error) Reply {
 		if errors.Is(err, context.Canceled) && f.getContext().Err() != nil && !errors.Is(err, quorum.ErrUnknownOutcome) && !errors.Is(err, quorum.ErrFailed) {
 			err = errSessionEnded
 		}
-		if f.sharedState != nil && (errors.Is(err, errCallOrder) || errors.Is(err, errAbandonedCommit)) {
+		if err = f.database.explainClose(err); f.sharedState != nil && (errors.Is(err, errCallOrder) || errors.Is(err, errAbandonedCommit)) {
 			// The fault is in one worker, so the chain omits ErrFailed.
 			f.failure = errors.New(err.Error())
 			err = f.discardOnError(f.failure)

@@ -19,6 +19,8 @@ const (
 	SessionDescriptorCount = 3
 	// AgentTimeoutSeconds is how long a worker waits for an agent that is stopped, starting or exiting.
 	AgentTimeoutSeconds = 30
+	// DrainTimeoutSeconds is how long an exiting agent waits for a running transaction.
+	DrainTimeoutSeconds = 5
 )
 
 // SessionRequest and the absolute path of client.json are a worker's first packet. In every version it starts with Version,
@@ -51,9 +53,23 @@ const (
 	SessionActive
 )
 
+// The values of SessionState.DrainPhase. They say what a thread without a transaction does while another thread of its process has one.
+const (
+	// DrainNone means that the agent is not exiting. If the session is draining, the thread starts a new one.
+	DrainNone uint32 = iota
+	// DrainStarting makes the thread wait, so that short transactions stop overlapping.
+	DrainStarting
+	// DrainAdmitting lets the thread use the session, because the transaction may be waiting for it.
+	DrainAdmitting
+	// DrainEnding makes the thread wait for the next agent.
+	DrainEnding
+)
+
 // SessionState is the part of a session that all its connections use.
 type SessionState struct {
-	Status atomic.Uint32
+	Status, DrainPhase atomic.Uint32
+	// HasAdmittedThread is 1 once a thread has used DrainAdmitting. Its transaction gets a full timeout too.
+	HasAdmittedThread atomic.Uint32
 	// ErrorCodes has the result code of each operation that fails because the session has ended.
 	ErrorCodes                                [OperationCount]int32
 	WorkerHeartbeatCount, AgentHeartbeatCount atomic.Uint32

@@ -16,7 +16,7 @@
 #include "agent.h"
 #include "register.h"
 
-enum { EXIT_TIMEOUT_MILLISECONDS = 10000 };
+enum { EXIT_TIMEOUT_MILLISECONDS = 10000, DRAIN_POLL_MILLISECONDS = 10 };
 
 __typeof__(pthread_create) *picket_create_thread = pthread_create;
 _Atomic int picket_heartbeat_thread_count;
@@ -173,27 +173,68 @@ void picket_mark_transaction(picket_channel *channel, bool has_wal) {
     __atomic_store_n(&channel->has_wal, has_wal, __ATOMIC_RELAXED);
 }
 
-// A draining agent waits for this thread's transactions, so the thread must not wait for the next
-// agent while it has one.
-static bool may_use_session_locked(picket_session *session) {
-    uint32_t status = LOAD(session->memory->state.status);
+typedef enum { USE_REFUSED, USE_ALLOWED, USE_UNDECIDED } session_use;
+
+// A draining agent waits for the running transactions, so nothing that they may wait for can wait
+// for the next agent. See DrainPhase in engineabi/agent.go.
+static session_use check_use_locked(picket_session *session) {
+    picket_session_state *state = &session->memory->state;
+    uint32_t status = LOAD(state->status);
+    bool has_transaction = false;
     for (int index = 0; status == SESSION_DRAINING && index < session->channel_count; index++) {
         picket_channel *channel = &session->channels[index];
         picket_claims *claims = &channel->memory->file.claims;
-        if (channel->is_used && LOAD(channel->thread) == (uintptr_t)pthread_self() &&
-            (LOAD(channel->has_wal) ? LOAD(claims->commit_number) != 0
-                                    : LOAD(claims->level) != ABI_LOCK_NONE)) {
-            return true;
+        if (channel->is_used && (LOAD(channel->has_wal) ? LOAD(claims->commit_number) != 0
+                                                        : LOAD(claims->level) != ABI_LOCK_NONE)) {
+            if (LOAD(channel->thread) == (uintptr_t)pthread_self()) {
+                return USE_ALLOWED;
+            }
+            has_transaction = true;
         }
     }
-    return status == SESSION_ACTIVE;
+    uint32_t phase = has_transaction ? LOAD(state->drain_phase) : DRAIN_NONE;
+    if (phase == DRAIN_ADMITTING) {
+        STORE(state->has_admitted_thread, 1);
+    }
+    return status == SESSION_ACTIVE || phase == DRAIN_ADMITTING ? USE_ALLOWED
+           : phase == DRAIN_STARTING                            ? USE_UNDECIDED
+                                                                : USE_REFUSED;
+}
+
+// Releases the mutex while it waits. The deadline matters only if the agent is stopped.
+static bool may_use_session_locked(picket_session *session, int64_t deadline) {
+    session_use use;
+    while ((use = session->is_connected ? check_use_locked(session) : USE_REFUSED) ==
+               USE_UNDECIDED &&
+           picket_read_boot_time() < deadline) {
+        pthread_mutex_unlock(&mutex);
+        poll(NULL, 0, DRAIN_POLL_MILLISECONDS);
+        pthread_mutex_lock(&mutex);
+    }
+    return use == USE_ALLOWED;
+}
+
+static int64_t get_drain_deadline(void) {
+    return picket_read_boot_time() + DRAIN_TIMEOUT_SECONDS * INT64_C(1000000000);
 }
 
 bool picket_may_use_session(picket_session *session) {
     pthread_mutex_lock(&mutex);
-    bool may_use = may_use_session_locked(session);
+    bool may_use = may_use_session_locked(session, get_drain_deadline());
     pthread_mutex_unlock(&mutex);
     return may_use;
+}
+
+static picket_session *find_session_locked(const char *config_path, int64_t deadline) {
+    picket_session *session = sessions;
+    for (; session != NULL; session = session->next) {
+        collect_session_locked(session);
+        if (session->is_connected && session->config_path == config_path &&
+            may_use_session_locked(session, deadline)) {
+            break;
+        }
+    }
+    return session;
 }
 
 // Releases the mutex meanwhile. The session joins the list first, for disconnect_child.
@@ -227,21 +268,22 @@ picket_channel *picket_open_channel(const char *config_path, char *error) {
     struct timespec wall_deadline;
     clock_gettime(CLOCK_REALTIME, &wall_deadline);
     wall_deadline.tv_sec += AGENT_TIMEOUT_SECONDS;
+    // A running transaction must not wait behind a thread that connects to the next agent.
+    pthread_mutex_lock(&mutex);
+    picket_session *session = find_session_locked(config_path, get_drain_deadline());
+    picket_channel *channel = session != NULL ? allocate_channel_locked(session, error) : NULL;
+    pthread_mutex_unlock(&mutex);
+    if (session != NULL) {
+        return channel;
+    }
     if (pthread_mutex_timedlock(&connect_mutex, &wall_deadline) != 0) {
         sprintf(error, "no answer from the agent within %d s", AGENT_TIMEOUT_SECONDS);
         return NULL;
     }
     pthread_mutex_lock(&mutex);
-    picket_session *session = sessions;
-    for (; session != NULL; session = session->next) {
-        collect_session_locked(session);
-        if (session->is_connected && session->config_path == config_path &&
-            may_use_session_locked(session)) {
-            break;
-        }
-    }
+    session = find_session_locked(config_path, 0);
     session = session != NULL ? session : connect_session_locked(config_path, deadline, error);
-    picket_channel *channel = session != NULL ? allocate_channel_locked(session, error) : NULL;
+    channel = session != NULL ? allocate_channel_locked(session, error) : NULL;
     pthread_mutex_unlock(&mutex);
     pthread_mutex_unlock(&connect_mutex);
     return channel;

@@ -9,7 +9,30 @@
 #include "agent.h"
 #include "failure.h"
 
-enum { MAX_SESSION_COUNT = 3 }; // For one open. An agent can exit at any time.
+// An agent can end at any time. An open then goes on in the next session.
+enum { MAX_CRASH_COUNT = 2 };
+
+// The attempts of one open.
+typedef struct {
+    int64_t deadline;
+    int failure_count;
+} session_retries;
+
+// Reports whether an attempt in session is to be repeated. A drain is no sign of a lasting fault,
+// so only the deadline limits those.
+static bool may_retry(session_retries *retries, picket_session *session) {
+    picket_session_state *state = &session->memory->state;
+    uint32_t status = LOAD(state->status);
+    if (status == SESSION_ACTIVE) {
+        return false;
+    }
+    int64_t now = picket_read_boot_time();
+    if (retries->deadline == 0) {
+        retries->deadline = now + AGENT_TIMEOUT_SECONDS * INT64_C(1000000000);
+    }
+    bool is_drained = status < SESSION_DRAINING && LOAD(state->drain_phase) != DRAIN_NONE;
+    return (is_drained && now < retries->deadline) || retries->failure_count++ < MAX_CRASH_COUNT;
+}
 
 // Returns the payload of OP_OPEN, which the caller frees, or NULL.
 static char *encode_uri(const picket_open_request *request, size_t *size) {
@@ -36,12 +59,16 @@ static char *encode_uri(const picket_open_request *request, size_t *size) {
 }
 
 // No engine logs this error, and most hosts show only the result code.
-static int refuse_open(picket_vfs *vfs, const char *cause) {
+static int refuse_open(const picket_open_request *request, const char *cause) {
     const char *level = getenv("PICKET_LOG");
     if (!picket_are_calls_direct() && (level == NULL || strcasecmp(level, "off") != 0)) {
         dprintf(STDERR_FILENO, "picket: %s\n", cause);
     }
-    picket_report_agent_error(vfs, ABI_CANTOPEN, cause, strlen(cause) + 1);
+    picket_report_agent_error(request->vfs, ABI_CANTOPEN, cause, strlen(cause) + 1);
+    if (request->cause != NULL) {
+        free(*request->cause);
+        *request->cause = strdup(cause);
+    }
     return ABI_CANTOPEN;
 }
 
@@ -67,8 +94,8 @@ static int call_open(const picket_open_request *request, picket_attachment *resu
     if (code == ABI_OK && result->channel != NULL &&
         !picket_map_database(result->channel, &result->memory)) {
         (void)CALL_ENGINE(request->vfs, OP_CLOSE, .channel = result->channel);
-        return refuse_open(request->vfs, "cannot map the database's memory: raise RLIMIT_NOFILE "
-                                         "(ulimit -n) or RLIMIT_AS (ulimit -v)");
+        return refuse_open(request, "cannot map the database's memory: raise RLIMIT_NOFILE "
+                                    "(ulimit -n) or RLIMIT_AS (ulimit -v)");
     }
     return code;
 }
@@ -83,18 +110,22 @@ int picket_create_attachment(const picket_open_request *request, picket_attachme
             NULL) {
         return ABI_IOERR_NOMEM;
     }
-    for (int session_count = 1;; session_count++) {
+    for (session_retries retries = {0};;) {
         char error[TEXT_CAPACITY];
         if ((result->channel = picket_open_channel(request->shared_config_path, error)) == NULL) {
-            return refuse_open(request->vfs, error);
+            return refuse_open(request, error);
         }
         int code = call_open(request, result);
-        if (code == ABI_OK) {
+        picket_session *session = result->channel->session;
+        // A reopen keeps the file of an ended session, whose ownership the next agent needs.
+        if (code == ABI_OK &&
+            (request->previous != NULL || LOAD(session->memory->state.status) >= SESSION_DRAINING ||
+             !may_retry(&retries, session))) {
             return code;
         }
-        bool is_active = LOAD(result->channel->session->memory->state.status) == SESSION_ACTIVE;
+        bool is_repeated = code == ABI_OK || may_retry(&retries, session);
         picket_close_channel(result->channel);
-        if (is_active || session_count == MAX_SESSION_COUNT) {
+        if (!is_repeated) {
             return code;
         }
     }
@@ -139,7 +170,7 @@ static int replace_attachment(picket_file *file, sqlite_pager *pager) {
         .handle = file->handle,
         .page_size = pager->pageSize,
         .previous = &file->shared->ownership,
-        .cause = file->channel != NULL ? &file->last_cause : NULL};
+        .cause = &file->last_cause};
     picket_attachment attachment;
     int code = picket_create_attachment(&request, &attachment);
     if (code != ABI_OK) {
@@ -172,15 +203,19 @@ int picket_reopen_file(picket_file *file) {
     } else {
         // An agent that is still draining commits while the next one waits for its lease.
         picket_ownership presented;
+        session_retries retries = {0};
         do {
             presented = file->shared->ownership;
             code = replace_attachment(file, pager);
-        } while (code == ABI_ERROR &&
-                 memcmp(&presented, &file->shared->ownership, sizeof presented) != 0);
+        } while (code == ABI_OK ? LOAD(*file->session_status) < SESSION_DRAINING &&
+                                      may_retry(&retries, file->channel->session)
+                                : code == ABI_ERROR && memcmp(&presented, &file->shared->ownership,
+                                                              sizeof presented) != 0);
     }
     if (code != ABI_OK && file->channel != NULL) {
         file->channel->has_reported_end = LOAD(*file->session_status) != SESSION_ACTIVE;
     }
+    file->has_failed_reopen = code != ABI_OK;
     file->is_lost = code == ABI_ERROR;
     file->has_other_owner = code == ABI_BUSY;
     if (code == ABI_OK || code == ABI_BUSY) {

@@ -110,10 +110,15 @@ enum {
     HEARTBEAT_MILLISECONDS = 200,
     SESSION_DESCRIPTOR_COUNT = 3,
     AGENT_TIMEOUT_SECONDS = 30,
+    DRAIN_TIMEOUT_SECONDS = 5,
     SESSION_CLOSED = 0,
     SESSION_REVOKED = 1,
     SESSION_DRAINING = 2,
     SESSION_ACTIVE = 3,
+    DRAIN_NONE = 0,
+    DRAIN_STARTING = 1,
+    DRAIN_ADMITTING = 2,
+    DRAIN_ENDING = 3,
     CALL_REQUEST_INDEX = 0,
     SCAN_REQUEST_INDEX = 1,
     WAIT_REQUEST_INDEX = 2,
@@ -121,7 +126,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 2147251286,
+    AGENT_VERSION = 2006683023,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -291,13 +296,15 @@ _Static_assert(sizeof(picket_session_reply) == 24, "expected the size in Go");
 
 typedef struct {
     uint32_t status;
+    uint32_t drain_phase;
+    uint32_t has_admitted_thread;
     int32_t error_codes[48];
     uint32_t worker_heartbeat_count;
     uint32_t agent_heartbeat_count;
     uint32_t newest_request;
     bool presents_renewals;
 } picket_session_state;
-_Static_assert(sizeof(picket_session_state) == 212, "expected the size in Go");
+_Static_assert(sizeof(picket_session_state) == 220, "expected the size in Go");
 
 typedef struct {
     picket_message message;
@@ -323,6 +330,6 @@ typedef struct {
     picket_session_state state;
     picket_channel_memory channels[8192];
 } picket_session_memory;
-_Static_assert(sizeof(picket_session_memory) == 2737635544, "expected the size in Go");
+_Static_assert(sizeof(picket_session_memory) == 2737635552, "expected the size in Go");
 
 #endif

@@ -87,11 +87,12 @@ typedef struct picket_file {
     bool is_reader, allows_reacquisition;
     bool has_failed;                // OP_FAIL_CONNECTION has been called, which no reopen cures.
     bool has_other_owner;           // The last reopen has given SQLITE_BUSY.
+    bool has_failed_reopen;         // Its cause is newer than any that the engine's file knows.
     bool is_lost;                   // The engine has refused a reopen.
     int requested_level;            // A copy of claims.level that outlasts a session.
     picket_channel *channel;        // NULL without the agent.
     picket_database_record *record; // NULL without the agent, and for a snapshot.
-    char *last_cause; // Of the last failed call to the agent, which may have ended since.
+    char *last_cause; // Of the last failed reopen or call to the agent, which may have ended since.
     const uint32_t *session_status;
     uint32_t handle;
     picket_file_state *state;

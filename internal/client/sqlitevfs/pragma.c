@@ -84,8 +84,8 @@ int picket_handle_pragma(picket_file *file, char **arguments) {
     if (code == ABI_OK && needs_engine) {
         code = CALL_FILE(file, OP_RUN_PRAGMA, .payload = text, .size = PRAGMA_CAPACITY);
     }
-    if (is_last_error && (code != ABI_OK || !needs_engine || text[0] == '\0') &&
-        file->channel != NULL) {
+    bool has_no_answer = code != ABI_OK || !needs_engine || text[0] == '\0';
+    if (is_last_error && (file->has_failed_reopen || (has_no_answer && file->channel != NULL))) {
         snprintf(text, PRAGMA_CAPACITY, "%s", file->last_cause != NULL ? file->last_cause : "");
         code = ABI_OK;
     }

@@ -32,10 +32,12 @@ other.execute("CREATE TABLE price AS SELECT 2 AS id")
 connection.execute("ATTACH 'file:prices?vfs=picket&share=host' AS attached")
 connection.execute("BEGIN")
 connection.execute("INSERT INTO item VALUES (3)")
-os.kill(int((DIRECTORY / "agent.pid").read_text()), signal.SIGTERM)
+agent_id = int((DIRECTORY / "agent.pid").read_text())
+os.kill(agent_id, signal.SIGTERM)
 while is_listening():
     time.sleep(0.01)
 for _ in range(20):  # The agent marks the sessions right after it has closed its socket.
+    os.kill(agent_id, signal.SIGTERM)  # A repeated signal changes nothing.
     for reader in other, open_connection("prices"):
         assert reader.execute("SELECT id FROM price").fetchall() == [(2,)]
 if sys.argv[2:] == ["thread"]:
