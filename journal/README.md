@@ -117,36 +117,54 @@ Each page records one decision or bug: the problem, the options, the measurement
 
 - [Groups still wait after separate `abandon` commands](bug-abandon-commands-do-not-add-up.md)
 - [A commit was read as absent, and appeared later](bug-abandoned-commit-appears-later.md)
+- [Under an address space limit, the agent refused its third worker](bug-agent-address-space.md)
 - [Calls beside a stopped or restarted agent outlasted their timeouts](bug-agent-calls-exceed-timeouts.md)
 - [The agent took a lost database back, or ignored `takeover=1`](bug-agent-forgets-lost-takeover.md)
 - [A worker got the access of another certificate](bug-agent-lends-credentials.md)
+- [A server took a database back if no agent had recorded the loss](bug-agent-misses-lost-takeover.md)
 - [Connections failed around a restart of the agent, although no other server had the database](bug-agent-restart-fails-connections.md)
+- [ATTACH through a wrapping VFS found an in-memory database](bug-attach-finds-memory-database.md)
 - [The wrong disk was given up or admitted after a loss](bug-awaited-disk-after-a-loss.md)
 - [`backup create` advised the deletion of an intact series](bug-backup-advises-deletion.md)
 - [A forward step of a service's clock antedated commits](bug-backup-clock-step-antedates-commits.md)
 - [`backup create` reported "unchanged" after an undo](bug-backup-create-misses-undo.md)
 - [A restore added the snapshot of an earlier database](bug-backup-deleted-snapshot-returns.md)
+- [The erasure of one database's snapshot failed the restores of others](bug-backup-erasure-fails-other-restores.md)
 - [A deleted database stayed in the backup beyond the retention](bug-backup-erasure-is-late.md)
+- [The backup reported a loss for a database that was only opened](bug-backup-false-loss-notice.md)
+- [A killed backup service left a gap in each busy database](bug-backup-gap-after-kill.md)
+- [The gap after a large transaction stayed open for minutes](bug-backup-gap-after-large-transaction.md)
 - [A restart of the backup service left a gap in the log](bug-backup-gap-at-restart.md)
 - [A gap in the backup stayed open far beyond its delay](bug-backup-gap-stays-open.md)
 - [A restart reset the backup's lag, and a hung bucket was healthy](bug-backup-lag-after-restart.md)
 - [A prune deleted commits that the cluster had lost](bug-backup-lost-commits-are-pruned.md)
+- [A lost log object looked like a gap](bug-backup-lost-log-object.md)
+- [The backup missed a loss of commits](bug-backup-misses-loss.md)
 - [One lost reply or unreadable object blocked restores and passes](bug-backup-one-fault-blocks-restores.md)
 - [A prune deleted data that restores needed](bug-backup-prune-deletes-needed-data.md)
 - [A restore omitted snapshots or databases, and succeeded](bug-backup-restore-omits-snapshots.md)
 - [A restore succeeded with an older or a foreign state](bug-backup-restores-wrong-state.md)
 - [A revoked backup service received commits for 9 s](bug-backup-revoked-service.md)
+- [A service never recorded the second deletion of a name](bug-backup-second-deletion.md)
+- [A deleted database regained a snapshot that was deleted before its last commit](bug-backup-snapshot-deletion-is-late.md)
 - [The backup stopped while its metrics stayed good](bug-backup-stops-with-good-metrics.md)
+- [A damaged download made a writer delete the only restore point](bug-backup-writer-deletes-its-manifest.md)
+- [A wrong clock expired restore points](bug-backup-wrong-clock.md)
 - [One bad sector kept deleted rows in a node's log](bug-bad-sector-blocks-erasure.md)
 - [One bad sector kept a node from starting](bug-bad-sector-prevents-start.md)
 - [One bad sector in a table page filled a node's disk](bug-bad-table-sector-fills-disk.md)
+- [The benchmark's verification failed correct pools](bug-benchmark-fails-correct-pools.md)
+- [Chosen rows made a block unreadable after a crash](bug-block-of-uncertain-version.md)
+- [After one SQLITE_BUSY, later writes succeeded and were never stored](bug-blocked-write-defers-commits.md)
 - [A broken commit log gave the code of a missing database](bug-broken-log-reported-as-missing.md)
 - [An import committed beyond a new size limit](bug-bulk-load-ignores-new-limit.md)
 - [After a restore of all servers, another import was taken for the lost one](bug-bulk-load-position-omits-content.md)
 - [After a renewal, a process was busy against itself](bug-busy-against-itself-after-renewal.md)
 - [`db check` listed a database that repair was restoring](bug-check-ignores-hints.md)
+- [`db check` listed a conflicting commit that had failed](bug-check-lists-failed-commit.md)
 - [`db check` listed a name that was being cloned again](bug-check-lists-recreated-clone.md)
 - [`db check` listed nothing for a block that every replica had lost](bug-check-omits-bad-blocks.md)
+- [Chosen rows hid a lost write](bug-chosen-rows-hide-damage.md)
 - [Reads after a large commit exceeded the memory budget](bug-chunk-reads-exceed-memory.md)
 - [A forged batch could expose a relative's blocks to a clone](bug-clone-reads-blocks-of-relative.md)
 - [A snapshot or clone beside a stopped replica had two copies](bug-clone-with-two-copies.md)
@@ -155,10 +173,13 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A host that closed its descriptors after the load hung](bug-closed-descriptors-after-load.md)
 - [The first open hung without stdin, stdout or stderr](bug-closed-standard-stream-hangs.md)
 - [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
+- [db compare gave up too early](bug-compare-gives-up.md)
 - [Concurrent `cluster add-node` commands wrote the same node](bug-concurrent-commands-share-node-id.md)
+- [A connection's check passed after its database was handed over](bug-connection-check-misses-handover.md)
 - [One certificate's connections made nodes exit](bug-connections-end-nodes.md)
 - [Connectors reported success without a stored commit](bug-connectors-drop-failed-commit.md)
 - [Python, Node.js 22 and the shell still hid failed commits](bug-connectors-still-hide-failed-commits.md)
+- [A renewal in a container needed a worker's restart](bug-container-renewal-needs-restart.md)
 - [A VFS that copied a journal's name crashed the host](bug-copied-journal-name-crashes.md)
 - [Copies were counted without their failure domains](bug-copies-in-one-failure-domain.md)
 - [The copy of a shrinking shard was incomplete](bug-copy-of-shrinking-shard-incomplete.md)
@@ -168,6 +189,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [better-sqlite3 13 and PHP's `fetchAll()` returned the row of a failed commit](bug-current-connectors-drop-errors.md)
 - [A recovery listed no damage for a database that had lost content](bug-damage-list-omits-content.md)
 - [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
+- [A dead app server's connections refused its successors](bug-dead-host-keeps-connections.md)
 - [A plain open evicted a live owner after a requester had died](bug-dead-requester-frees-lease.md)
 - [A commit that waited for its write rate stopped every database of the server](bug-delayed-commit-blocks-agent.md)
 - [A deleted clone's own rows stayed in the files of its source](bug-deleted-clone-stays-in-relatives.md)
@@ -177,7 +199,11 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Retries at a size limit filled the disks](bug-discarded-chunks.md)
 - [A disk from before an accepted loss replaced new commits](bug-disk-from-before-a-loss-returns.md)
 - [A rolling deploy left the new Django server failing every write](bug-django-keeps-failed-connections.md)
+- [Without -bail, .sha3sum printed a wrong hash](bug-dot-command-prints-wrong-output.md)
+- [A drain alternated between two nearly full nodes](bug-drain-alternates-between-full-nodes.md)
 - [An unfinished drain disabled the search for lost commits](bug-drain-disables-loss-search.md)
+- [The agent's drain failed a transaction that waited for another thread](bug-drain-fails-waiting-transaction.md)
+- [Repeated drains failed opens with "context canceled"](bug-drains-cancel-opens.md)
 - [The Go driver kept a lease after its last Close, and decoded URIs unlike SQLite](bug-driver-close-and-uri.md)
 - [Release 0.2.0 dropped the flag that protects a database after a loss](bug-earlier-release-drops-loss-flag.md)
 - [An early `node abandon` reported success, and the groups kept waiting](bug-early-abandon-ends-no-wait.md)
@@ -194,20 +220,25 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A failed handover disabled the owner's `takeover=1`](bug-failed-handover-counts-as-loss.md)
 - [A failed read was taken for bad content](bug-failed-read-taken-for-bad-content.md)
 - [After a failed `RELEASE`, later writes succeeded without a commit](bug-failed-release-leaves-transaction-open.md)
+- [`PRAGMA picket_last_error` was empty after a failed reacquisition](bug-failed-reopen-has-no-cause.md)
 - [A fenced `db delete --with-snapshots` destroyed later snapshots](bug-fenced-delete-destroys-snapshots.md)
 - [A first commit was taken for a purge](bug-first-commit-taken-for-purge.md)
 - [After the upgrade, one stopped node failed the opens in a cluster with an earlier loss](bug-first-open-after-loss-needs-every-node.md)
+- [sqlite_dbpage and the backup API showed a commit that failed](bug-first-page-shows-pending-commit.md)
 - [A node accepted another cluster's data directory](bug-foreign-data-directory.md)
 - [Every certificate listed the prefixes of other tenants](bug-foreign-limit-prefixes.md)
 - [A forked child cannot open a database under an address space limit](bug-forked-child-exceeds-address-limit.md)
 - [A reader that had lost its pin was told that the database is corrupt](bug-freed-chunk-called-corrupt.md)
 - [Full disks had no way out](bug-full-disks-have-no-way-out.md)
+- [Go's errors after a commit looked like a rollback](bug-go-context-error-hides-commit.md)
 - [The Go driver continued a failed transaction](bug-go-driver-continues-failed-transaction.md)
 - [The Go driver's `QueryRow` reported success for a failed commit](bug-go-query-hides-failed-commit.md)
+- [A group commit starved a writer, and delayed a new reader](bug-group-commit-delays-other-connections.md)
 - [An open that was handed over named an outage as its cause](bug-handover-during-open-names-outage.md)
 - [A handover failed a transaction that had already read](bug-handover-misses-starting-transaction.md)
 - [The status was healthy with a monitor outside the quorum](bug-healthy-with-isolated-monitor.md)
 - [`healthy` with a damaged replica after a restart](bug-healthy-with-unverified-blocks.md)
+- [`healthy` in groups that survived no restart](bug-healthy-without-a-standby.md)
 - [The extension aborted its host, kept it alive, or refused a child's opens](bug-host-aborts-or-never-exits.md)
 - [The loss of one host during a drain stopped groups](bug-host-loss-during-a-swap.md)
 - [The loss of one host while groups changed their size lost commits](bug-host-loss-while-groups-resize.md)
@@ -217,12 +248,16 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A directory import silently omitted a linked subdirectory](bug-import-skips-linked-directory.md)
 - [The shell's `.dump` exited with 0 after an outage](bug-incomplete-dump-succeeds.md)
 - [An interrupted query made an attached reader miss commits](bug-interrupted-reader-is-stale.md)
+- [Java reported autocommit mode beside an open transaction](bug-java-autocommit-keeps-transaction.md)
+- [A monitor on an empty directory exited once](bug-joining-monitor-exits.md)
 - [Each open of a journal searched all open files](bug-journal-open-searches-all-files.md)
 - [A killed worker made another worker's commit succeed without being stored](bug-killed-worker-loses-commit.md)
 - [picket_last_error() called the wrong copy of SQLite](bug-last-error-calls-wrong-sqlite.md)
 - [The routing recipe named another database's owner](bug-last-error-of-another-thread.md)
 - [A refused commit stored a discarded row in an attached database](bug-late-attachment-stores-pending-row.md)
+- [A local file stored a value of a commit that failed](bug-late-attachment-stores-pending-value.md)
 - [Leaving WAL mode beside another connection corrupted the database](bug-leaving-wal-mode-corrupts.md)
+- [`db list` and `db info` believed a deletion that had failed](bug-list-believes-failed-deletion.md)
 - [The race detector failed a test of the lock queue now and then](bug-lock-race-report.md)
 - [The conversion of `locking_mode=EXCLUSIVE` failed or changed other databases](bug-locking-mode-conversion-fails.md)
 - [The test of a killed import failed now and then](bug-lost-import-under-healthy.md)
@@ -233,14 +268,17 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A monitor that lost power just after it had caught up kept its old store](bug-monitor-skips-received-snapshot.md)
 - [In WAL mode, a new connection waited for a whole commit](bug-new-reader-waits-for-sole-writer.md)
 - [Three forms of `node:sqlite` still reported success for a failed commit](bug-node-closes-hide-failed-commits.md)
-- [Concurrent large commits take a node beyond its documented memory (open)](bug-node-memory-under-large-commits.md)
+- [Concurrent large commits took a node beyond its documented memory](bug-node-memory-under-large-commits.md)
 - [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
+- [Three members in one rack committed nothing](bug-one-rack-commits-nothing.md)
 - [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
 - [After a failed delete, an open database was called missing](bug-open-database-called-missing.md)
 - [An open failed just after the search of an earlier release's loss](bug-open-fails-after-loss-search.md)
 - [A Go open reported its ended context as an outage](bug-open-hides-context-error.md)
+- [An open during a handover said "volume or transaction is closed"](bug-open-hides-handover.md)
 - [An open ignored its lock_timeout or its context](bug-open-ignores-its-timeout.md)
 - [A Go open ignored its context during the last close](bug-open-waits-for-last-close.md)
+- [An open waited for another worker's lock_timeout](bug-open-waits-for-other-configuration.md)
 - [An open waits for its own grant after a restart of all nodes](bug-open-waits-for-own-grant.md)
 - [`node:sqlite` and APSW reported success for a failed commit](bug-other-connectors-hide-failed-commits.md)
 - [An outage of about 11 s split a transaction, and no call failed](bug-outage-splits-transaction.md)
@@ -256,9 +294,11 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Python's wrappers fetched from another thread's cursor](bug-python-fetches-another-threads-cursor.md)
 - [Python's `commit()` raised for a stored transaction after `blobopen()`](bug-python-raises-after-repeated-blob-open.md)
 - [Python raised `SQLITE_IOERR` for a write that was stored](bug-python-raises-for-restarted-write.md)
+- [Python reported autocommit mode beside an open transaction](bug-python-setter-hides-open-transaction.md)
 - [Python's wrappers crashed an embedding program, and missed failed commits](bug-python-wrappers-crash-and-gaps.md)
 - [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
+- [A `mode=ro` open discarded the cached blocks of a closed database](bug-reader-discards-cached-blocks.md)
 - [One dead node or one stalled disk failed reads without a lease](bug-reader-fails-beside-one-faulty-node.md)
 - [A reader did not notice that its name had other content](bug-reader-misses-other-content.md)
 - [A read before a retry missed a commit that was then kept](bug-reader-skips-settlement.md)
@@ -279,38 +319,51 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The documented restore of disks deleted commits that were in the snapshots](bug-restore-drops-former-members.md)
 - [`restore-map` took the map of a node that had missed a restore](bug-restore-map-takes-lost-history.md)
 - [Restored disks hid commits](bug-restored-disks-hide-commits.md)
+- [A node that resumed from a memory snapshot voted without a catch-up](bug-resumed-node-votes.md)
 - [A retired node that booted again made intact databases refuse every open](bug-retired-node-returns.md)
 - [Retiring a node discarded the last copy of acknowledged commits](bug-retirement-discards-last-copy.md)
 - [A node that had missed a restore replaced later commits](bug-returning-node-overrides-restored-cluster.md)
+- [A returning node replaced later commits by unreported ones, or discarded those](bug-returning-node-with-unreported-writes.md)
 - [`revoke` succeeded, and a key still worked](bug-revoked-key-still-works.md)
+- [A revoked owner read its cache until its lease ended](bug-revoked-owner-reads-cache.md)
 - [The rollback hook deadlocked Python, and raised its exception in unrelated code](bug-rollback-hook-deadlocks-python.md)
 - [After one failed commit, pools stored halves of transactions](bug-rolled-back-transaction-continues.md)
 - [A running majority does not vote](bug-running-majority-does-not-vote.md)
 - [Scenario tests failed with other seeds](bug-scenarios-depend-on-seed.md)
+- [A second SIGTERM ended a draining agent at once](bug-second-signal-ends-drain.md)
 - [sqlite3_serialize succeeded with a corrupt image, or crashed the host](bug-serialize-returns-corrupt-image.md)
 - [The settlement test could admit a failed commit's record](bug-settlement-test-admits-late-record.md)
+- [The test of settlements failed under load](bug-settlement-test-times-out.md)
 - [With a shared cache, a snapshot URI opened the live database](bug-shared-cache-ignores-uri.md)
 - [The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read](bug-shell-commands-ignore-failed-reads.md)
 - [The shell discarded writes after a blocked `.import`, and exited with 0](bug-shell-discards-writes-after-import.md)
 - [One silent source stalled a catch-up](bug-silent-source-stalls-catch-up.md)
 - [An owner with slow replies never handed over](bug-slow-owner-never-hands-over.md)
+- [Small hints replayed below the minimum rate](bug-small-hints-replay-slowly.md)
 - [A patched bad sector still stopped a node's shard store](bug-small-patch-blocks-fold.md)
 - [A snapshot that was created beside a delete outlived its database](bug-snapshot-outlives-delete.md)
 - [Nodes from a sparse copy exited on full disks](bug-sparse-copy-loses-reserve.md)
 - [A shard file from a node's earlier disk passed as current](bug-stale-shard-file-from-earlier-disk.md)
 - [Nodes with stalled disks were never replaced](bug-stalled-disks-are-never-replaced.md)
 - [A standby kept the rows of a deleted database](bug-standby-keeps-deleted-rows.md)
+- [Two standbys dropped the third copy for each other](bug-standbys-drop-copies-for-each-other.md)
 - [The status said `degraded` while opens failed](bug-status-counts-unregistered-replicas.md)
+- [A node accepted a store of a lost history](bug-store-of-lost-history.md)
 - [A new member that lost its disk lost acknowledged commits](bug-successor-loses-its-disk.md)
+- [An owner read lost commits beside clients of the restored state](bug-survivor-reads-beside-restored-state.md)
 - [`takeover=1` had no effect with `lock_timeout=0`](bug-takeover-ignored-without-lock-timeout.md)
 - [A worker in another time namespace read stale rows](bug-time-namespace-stale-read.md)
 - [Exports, clones and snapshots contained rows that `secure_delete` had deleted](bug-truncated-pages-keep-deleted-rows.md)
 - [One tenant's requests crashed the nodes, or stopped other tenants for good](bug-unchecked-request-fields.md)
+- [The chunks of a transaction without a commit filled the disks](bug-uncommitted-chunks-stay.md)
 - [One unreadable chunk made a chunk log grow without limit](bug-unreadable-chunk-blocks-compaction.md)
 - [One unreadable record blocked a takeover](bug-unreadable-record-blocks-takeover.md)
 - [A monitor that could not serve the nodes kept the leadership](bug-unusable-leader-keeps-leading.md)
 - [Databases were used as if an accepted loss had not happened](bug-use-after-accepted-loss.md)
+- [Overlapping readers kept the WAL from restarting](bug-wal-never-restarts.md)
 - [Two faults that fixes of the watermark introduced](bug-watermark-outlives-its-use.md)
 - [Tests that checked less than they once did](bug-weakened-tests.md)
+- [A wider certificate missed the write rates of its added names](bug-wider-certificate-misses-rates.md)
 - [A write rate made a rolling restart fail a commit](bug-write-rate-fails-commit.md)
 - [An owner that had lost its database acknowledged writes](bug-write-succeeds-without-lease.md)
+- [A node of a zone that was down could be replaced](bug-zone-outage-moves-roles.md)
