@@ -10,6 +10,8 @@ import (
 
 const (
 	minBufferSize = 16 << 10
+	// A buffer is never freed, so it exceeds maxBufferSize only if reserved entries need that.
+	maxBufferSize = maxPendingSize + minBufferSize
 	// latencySampleCount is the inverse of the weight of one flush in Statistics.FlushLatency.
 	latencySampleCount = 8
 	// latencyLifetime is the time without a flush after which Statistics.FlushLatency is unknown.
@@ -40,6 +42,9 @@ func (b *batch) extendData(size int) []byte {
 	oldSize := len(b.data)
 	if oldSize+size > cap(b.data) {
 		capacity := max(minBufferSize, 2*cap(b.data), int(alignUp(uint64(oldSize+size), disk.Alignment)))
+		if oldSize+size <= maxBufferSize {
+			capacity = min(capacity, maxBufferSize)
+		}
 		b.data = append(disk.AllocateAligned(capacity)[:0], b.data...)
 	}
 	b.data = b.data[:oldSize+size]

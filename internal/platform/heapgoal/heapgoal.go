@@ -23,9 +23,9 @@ const (
 func Follow(getGoal func(liveSize int64) int64) { startController(getGoal, defaultPercent) }
 
 // FollowFixedGoal is Follow that also collects less often than by default while the live heap is far below goal.
-// A larger heap still gets about half of goal for its garbage.
+// A larger heap still gets three eighths of goal for its garbage.
 func FollowFixedGoal(goal int64) {
-	startController(func(liveSize int64) int64 { return max(goal, liveSize+goal*5/8) }, maxFixedPercent)
+	startController(func(liveSize int64) int64 { return max(goal, liveSize+goal*3/8) }, maxFixedPercent)
 }
 
 func startController(getGoal func(liveSize int64) int64, maxPercent int64) {
