@@ -11,7 +11,7 @@ A drain waited only for transactions, and canceled an open after 50 ms. The glue
 A drain also waits up to 0.5 s for calls outside a transaction. The glue repeats an open after any number of drains within 30 s, and after two crashes. It also repeats one whose session has ended at its success.
 A canceled open now says that the session has ended.
 
-The tester's load, with 15 bursts of eight signals in 40 s, had 130 errors before, which includes those of [the second signal](bug-second-signal-ends-drain.md). It had 27 afterwards, all of connections that had been idle during the whole life of an agent.
+The tester's load, with 15 bursts of eight signals in 40 s, had 130 errors before, which includes those of [the second signal](bug-second-signal-ends-drain.md). It had 27 afterwards, all of [connections that had been idle during the whole life of an agent](bug-idle-connection-fails-after-two-agents.md).
 
 ## Cost
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -34,6 +35,40 @@ func TestDrainLetsATransactionWaitForAnotherThread(t *testing.T) {
 	host := harness.StartCluster(t).NewHost()
 	host.StartClient(harness.Extension, "orders?share=host").MustExecute("CREATE TABLE item(id INTEGER PRIMARY KEY)", insertItem(1))
 	runScript(t, host, "drain.py", "thread")
+}
+
+func TestConnectionThatIsIdleDuringAWholeAgentContinues(t *testing.T) {
+	t.Parallel()
+	for _, event := range []string{"drain", "other-server", "crash"} {
+		t.Run(event, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, "--lease", "2s")
+			host := cluster.NewHost()
+			idle := host.StartClient(harness.Extension, "orders?share=host")
+			idle.MustExecute("CREATE TABLE item(id)")
+			stopAgent(host)
+			if event == "other-server" {
+				other := cluster.StartClient(harness.Driver, "orders")
+				other.MustExecute(selectItems)
+				other.MustClose()
+			}
+			host.StartClient(harness.Extension, "orders?share=host").MustExecute(insertItem(1))
+			if event == "crash" {
+				killAgent(host)
+			} else {
+				stopAgent(host)
+			}
+			switch event {
+			case "drain":
+				idle.ExpectOutput(selectItems, "1")
+			case "other-server":
+				expectError(t, idle, sqlclient.CodeIOError, "must be closed", selectItems)
+			default:
+				_, err := idle.Execute(selectItems)
+				knownbug.ExpectFailure(t, "a connection that is idle during the whole life of an agent that crashes stays failed", err)
+			}
+		})
+	}
 }
 
 func TestOpenOutlastsRepeatedDrains(t *testing.T) {

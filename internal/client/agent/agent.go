@@ -71,6 +71,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if s.locks, err = openDirectoryLocks(options.Directory); err != nil {
 		return err
 	}
+	lineagesPath := filepath.Join(options.Directory, lineagesName)
+	savedLineages, _ := os.ReadFile(lineagesPath) // The first agent finds none.
+	engine.RestoreLineages(savedLineages)
 	go s.acceptWorkers(listener)
 	// Without its lock file a second agent could start, which would compete with this one for the leases.
 	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && isAtPath(own.lock, filepath.Join(s.Directory, lockName)); {
@@ -83,7 +86,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 	}
 	err = listener.Close()
-	s.drainSessions()
+	if s.drainSessions(); isAtPath(own.lock, filepath.Join(s.Directory, lockName)) {
+		if err := os.WriteFile(lineagesPath, engine.EncodeLineages(), 0o600); err != nil {
+			engine.GetLogger().Warn("idle connections may not continue with the next agent", "error", err)
+		}
+	}
 	return err
 }
 

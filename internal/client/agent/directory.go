@@ -20,7 +20,9 @@ const (
 	lockName = "agent.pid"
 	// supervisedName exists if the last agent ran in the foreground, so that a service manager probably restarts it.
 	supervisedName = "agent.supervised"
-	logName        = "agent.log"
+	// lineagesName has the last result of engine.EncodeLineages.
+	lineagesName = "agent.lineages"
+	logName      = "agent.log"
 )
 
 var errRunning = errors.New("another agent is running")

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/btree"
@@ -29,9 +31,11 @@ var (
 
 // lineage is a series of ownerships of a database with no other server's between them.
 type lineage struct {
-	// provenance is that of this process's first ownership in the series.
+	// provenance is that of this process's first ownership in the series. It is empty if an earlier agent has saved the series.
 	provenance volume.Provenance
 	ownID      uint64
+	// joinTime is that of the last open, in nanoseconds since the Unix epoch.
+	joinTime atomic.Int64
 
 	mutex sync.Mutex
 	// inheritedID is the ID that an earlier agent gave to the series, or else ownID.
@@ -39,17 +43,18 @@ type lineage struct {
 	lastMark    volume.LogMark
 }
 
-// lineages maps a databaseKey to the agent's latest *lineage.
+// lineages maps a lineageKey to the agent's latest *lineage.
 var lineages sync.Map
 
 // joinLineage follows the open of the agent's volume.
 func (d *Database) joinLineage() {
-	id := rand.Uint64()
+	id, key := rand.Uint64(), processRegistry.computeLineageKey(d.key)
 	d.lineage = &lineage{provenance: d.volume.GetProvenance(), ownID: id, inheritedID: id}
-	if latest, exists := lineages.Load(d.key); exists && latest.(*lineage).isFollowedBy(d.lineage.provenance) {
+	if latest, exists := lineages.Load(key); exists && latest.(*lineage).isFollowedBy(d.lineage.provenance) {
 		d.lineage = latest.(*lineage)
 	}
-	lineages.Store(d.key, d.lineage)
+	d.lineage.joinTime.Store(time.Now().UnixNano())
+	lineages.Store(key, d.lineage)
 	d.publishOwnershipLocked()
 }
 
