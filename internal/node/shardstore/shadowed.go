@@ -21,9 +21,9 @@ import (
 // Repair bases a clone on a relative, whose own rows are shadowed once that relative is deleted. This file zeroes them.
 
 const (
-	// shadowErasureDelay precedes each pass, so that one serves several deletions. shadowRetryDelay takes its place after a failure.
-	shadowErasureDelay = 5 * time.Second
-	shadowRetryDelay   = 30 * time.Second
+	defaultShadowErasureDelay = 5 * time.Second
+	// shadowRetryDelay precedes the pass after a failed one.
+	shadowRetryDelay = 30 * time.Second
 )
 
 var errUsersChanged = errors.New("the users of a shared window have changed")
@@ -43,7 +43,7 @@ func (s *Store) runShadowErasures(ctx context.Context) {
 			s.requestShadowErasure(shard.key)
 		}
 	}
-	for delay := shadowErasureDelay; ; {
+	for delay := s.options.ShadowErasureDelay; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -54,7 +54,7 @@ func (s *Store) runShadowErasures(ctx context.Context) {
 		}
 		s.mutex.Lock()
 		families := slices.SortedFunc(maps.Keys(s.shadowedFamilies), Key.Compare)
-		s.shadowedFamilies, delay = make(map[Key]bool), shadowErasureDelay
+		s.shadowedFamilies, delay = make(map[Key]bool), s.options.ShadowErasureDelay
 		s.mutex.Unlock()
 		for _, key := range families {
 			if err := s.eraseShadowedBytes(ctx, key); err != nil && ctx.Err() == nil {

@@ -24,9 +24,11 @@ type cloneFamily struct {
 	source       *shardtest.History
 }
 
-func createCloneFamily(t *testing.T) *cloneFamily {
-	origin, source := createForkSource(t, forkBlockCount)
-	return &cloneFamily{origin, openReplica(t, memdisk.New(memdisk.Options{}), forkOptions), source}
+func createCloneFamily(t *testing.T, blockCount int) *cloneFamily {
+	origin, source := createForkSource(t, blockCount)
+	options := forkOptions
+	options.ShadowErasureDelay = time.Second
+	return &cloneFamily{origin, openReplica(t, memdisk.New(memdisk.Options{}), options), source}
 }
 
 // addClone returns a clone of parent that has its own rows in blocks, and those of the first.
@@ -66,7 +68,7 @@ func (f *cloneFamily) findRows(rows []byte) error {
 func TestRowsOfADeletedCloneLeaveTheBaseOfItsSiblings(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			f := createCloneFamily(t)
+			f := createCloneFamily(t, forkBlockCount)
 			first, firstRows := f.addClone(f.source, "a", 13)
 			child, _ := f.addClone(first, "a-child", 14)
 			second, secondRows := f.addClone(f.source, "b", 20)
@@ -99,11 +101,10 @@ func TestRowsOfADeletedCloneLeaveTheBaseOfItsSiblings(t *testing.T) {
 func TestKnownBugCopySharesLargeRunFilesOfASibling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blockCount = 6 * forkBlockCount
-		origin, source := createForkSource(t, blockCount)
-		f := &cloneFamily{origin, openReplica(t, memdisk.New(memdisk.Options{}), forkOptions), source}
-		first, _ := f.addClone(source, "a", listBlocks(20, blockCount, 16)...)
-		second, rows := f.addClone(source, "b", 14)
-		third, _ := f.addClone(source, "c", 13)
+		f := createCloneFamily(t, blockCount)
+		first, _ := f.addClone(f.source, "a", listBlocks(20, blockCount, 16)...)
+		second, rows := f.addClone(f.source, "b", 14)
+		third, _ := f.addClone(f.source, "c", 13)
 		f.copyClones(first, second)
 		second.Commit(blockCount, 15)
 		require.NoError(t, errors.Join(second.WriteBatch(f.peer.Store, second.GetLSN()-1), f.peer.FoldAll()))

@@ -54,6 +54,8 @@ type Options struct {
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.
 	ErasureInterval time.Duration
+	// ShadowErasureDelay precedes each pass over the shared files of a family, so that one serves several deletions. The default is 5 s.
+	ShadowErasureDelay time.Duration
 	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
 	// Writers wait at 1.5 to 2 times that size. A larger budget saves block writes and
 	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and
@@ -232,6 +234,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	}
 	o.Seed = cmp.Or(o.Seed, rand.Uint64())
 	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
+	o.ShadowErasureDelay = cmp.Or(o.ShadowErasureDelay, defaultShadowErasureDelay)
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
