@@ -35,7 +35,7 @@ func hideSuccessor(proxies []*harness.MessageProxy) (revealLater func()) {
 func TestConnectionCheckFailsOnceTheSuccessorHasOpened(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	handOver := func(t *testing.T, name string, proxies []*harness.MessageProxy) {
+	handOver := func(name string, proxies []*harness.MessageProxy) {
 		successor := cluster.StartClient(harness.Driver, name+"?takeover=1")
 		revealLater := hideSuccessor(proxies)
 		successor.MustExecute(insertItem)
@@ -45,7 +45,7 @@ func TestConnectionCheckFailsOnceTheSuccessorHasOpened(t *testing.T) {
 		proxies, configPath := cluster.StartMessageProxies()
 		owners, _ := startExecutors(t, cluster, harness.Extension, configPath, []string{"pragma"})
 		owners[0].expectOutput(t, "", createItems)
-		handOver(t, "pragma", proxies)
+		handOver("pragma", proxies)
 		owners[0].expectCode(t, sqlclient.CodeIOError, "PRAGMA picket_check_connection")
 	})
 	t.Run("pool", func(t *testing.T) {
@@ -53,7 +53,7 @@ func TestConnectionCheckFailsOnceTheSuccessorHasOpened(t *testing.T) {
 		pool := openPoolWithConfig(t, configPath, "pool?lock_timeout=0s")
 		_, err := pool.Exec(createItems)
 		require.NoError(t, err)
-		handOver(t, "pool", proxies)
+		handOver("pool", proxies)
 		_, err = pool.Exec(insertItem)
 		require.Equal(t, sqlite3.ErrBusy, getCode(err), "a new connection finds the successor: %v", err)
 	})
