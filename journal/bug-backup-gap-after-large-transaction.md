@@ -3,6 +3,7 @@
 A model that read the journal listed this. A transaction in chunks is not forwarded, and the passes of a database were 16 s apart for each GiB, or 13 minutes at 50 GiB.
 
 A database now pauses only for as long as its last increment has taken, and not at all after a base. So a gap lasts at most about three passes.
+With 0.6 GiB on `file://` and a loaded machine, five consecutive transactions of 5 MB had a point after 8.9 to 9.3 s before the change, and after 1.0 to 1.6 s with it.
 
 A pass still reads the whole database on the nodes, so the gap of a large one exceeds seconds. Two ways to avoid that were compared on paper only:
 

@@ -110,8 +110,12 @@ func (c *Copier) CopyAll(ctx context.Context, progress *catalog.Progress) ([]Pas
 		return verifier.runPass(ctx, copied)
 	}
 	// A state has the snapshots whose deletion is recorded after it, so the deletions precede all new points.
-	unlisted := slices.DeleteFunc(slices.Clone(targets), func(copied target) bool { return copied.name != "" })
-	deletions := MapInParallel(unlisted, runPass)
+	// Those of databases are first, because the pass of a snapshot would record them without a result.
+	var deletions []PassResult
+	for _, isSnapshot := range []bool{false, true} {
+		unlisted := slices.DeleteFunc(slices.Clone(targets), func(copied target) bool { return copied.name != "" || copied.series.IsSnapshot() != isSnapshot })
+		deletions = append(deletions, MapInParallel(unlisted, runPass)...)
+	}
 	listed := slices.DeleteFunc(targets, func(copied target) bool { return copied.name == "" })
 	results := slices.Concat(MapInParallel(listed, runPass), deletions)
 	return slices.DeleteFunc(results, func(result PassResult) bool { return result.Name == "" && result.Err == nil }), nil
@@ -233,37 +237,4 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		result.Name, result.isForeign, err = "", !isMissing, nil
 	}
 	return err
-}
-
-// recordSnapshotDeletions precedes the first point of a reused name, so that no state of it has the snapshots of the deleted database.
-func (c *Copier) recordSnapshotDeletions(ctx context.Context, database archive.Series) error {
-	stored, err := c.Archive.ListSeries(ctx)
-	if err != nil {
-		return err
-	}
-	for _, series := range slices.DeleteFunc(stored, func(series archive.Series) bool { return !series.IsSnapshotOf(database) }) {
-		writer, err := series.OpenWriter(ctx)
-		if err == nil && writer.NewestIntact != nil && writer.NewestIntact.Position.Exists {
-			_, err = c.recordDeletion(ctx, writer)
-		}
-		// These errors mean that the snapshot exists, that another pass has added its point, or that it does not count as deleted.
-		if err != nil && !errors.Is(err, archive.ErrConflict) && !errors.Is(err, archive.ErrLost) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Copier) recordDeletion(ctx context.Context, writer *archive.Writer) (archive.Upload, error) {
-	state, err := c.Catalog.FetchLockState(ctx, writer.NewestIntact.Name)
-	if err == nil {
-		return archive.Upload{}, archive.ErrConflict // The name has been reused since the scan.
-	} else if !errors.Is(err, quorum.ErrNotFound) {
-		return archive.Upload{}, err
-	}
-	history, err := c.Catalog.FetchHistory(ctx)
-	if err != nil {
-		return archive.Upload{}, err
-	}
-	return writer.AddDeletion(ctx, state, history)
 }

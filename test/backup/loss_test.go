@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -91,4 +92,32 @@ func TestEmptiedClusterCannotWriteToItsBackup(t *testing.T) {
 	require.Equal(t, objects, s.listObjects())
 	s.expectStatuses(s.runBackup("restore", "--all", "--overwrite"), "orders restored", "reopened restored")
 	require.Equal(t, expected, s.hashDatabase("reopened"))
+}
+
+// As a damaged database does, this one gets no point between the loss and its deletion, but its snapshot does.
+func TestDatabaseThatDoesNotCountAsDeletedKeepsItsSnapshots(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(10))
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	s.copyDisks("", ".saved")
+	s.runBackup("create")
+	s.copyDisks(".saved", "")
+	s.expectStatuses(s.runBackup("create", "--prefix", catalog.Reference{Name: "orders", Label: "nightly"}.GetLockName()), "orders@nightly increment")
+	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
+	s.expectError("the cluster may have lost it", "create")
+	s.runBackup("prune", "--retain", "0s")
+	s.expectStatuses(s.runBackup("restore", "orders"), "orders restored", "orders@nightly restored")
+}
+
+// The prefix stands for a service that has the snapshot in its share, and not the database.
+func TestDeletionOfADatabaseIsRecordedBeforeThoseOfItsSnapshots(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	s.runBackup("create")
+	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
+	s.expectStatuses(s.runBackup("create", "--prefix", catalog.Reference{Name: "orders", Label: "nightly"}.GetLockName()), "orders@nightly deleted")
+	s.expectStatuses(s.runBackup("restore", "orders"), "orders restored", "orders@nightly restored")
 }

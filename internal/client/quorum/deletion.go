@@ -28,6 +28,11 @@ const (
 	DeleterPresent
 )
 
+// IsLeasedToDeleter reports whether an open with OpenOptions.AnnouncesDeletion holds the lease of state.
+func IsLeasedToDeleter(state wire.LockState) bool {
+	return !state.Lock.IsReleased && state.RemainingLease > 0 && strings.HasSuffix(state.Lock.Owner.Host, deleterHostSuffix)
+}
+
 // FindDeleter covers each open of name that has succeeded before the call. It may wrap ErrNotFound.
 func (c *Client) FindDeleter(ctx context.Context, name string) (Deleter, error) {
 	var states []*wire.LockState
