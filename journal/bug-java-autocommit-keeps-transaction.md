@@ -27,6 +27,18 @@ The third trigger has its own rule: a call that begins and commits a transaction
 
 `checkFailedFinalCommit`, `checkStatementBesideUnreadRows` and `checkFailedBatches` in `Outages.java` show the three. Each failed without its part of the fix, the second also without the exception at the end.
 
+A second model broke the first version of that rule: it split the text at each semicolon, so `'a; end of text'` counted as a `COMMIT`. `sqlite3_complete` now finds the statements.
+
+## What remains
+
+That model also showed the same loss wherever a program begins a transaction in SQL, fails, and returns the connection to a pool without a `ROLLBACK`: `executeBatch`, a batch of `SAVEPOINT` and `RELEASE`, PHP's persistent connections, and `executescript` under Django. A local file behaves alike.
+
+- Across calls, SQLite gets the same calls from a program that continues its transaction and from the pool's next borrower. A rollback would break the first.
+- After a failed batch of savepoints, a correct program runs `ROLLBACK TO`, which a rollback would make fail.
+- Not tried: the rule for one call with `BEGIN` and `COMMIT` in PHP's `exec` and Python's `executescript`, and a rollback at the end of a PHP request.
+
+`TestKnownBugPoolLendsAnOpenTransaction` shows the first.
+
 ## Cost
 
 A failed `COMMIT` walks the Java stack once or twice. A successful statement gains one atomic read, and an `executeUpdate` a few JNI calls; neither was timed. A program can no longer repeat only the `COMMIT` of a batch that has met a lock: it gets an error, and must repeat the batch. The extension keeps the connector's class loaded.

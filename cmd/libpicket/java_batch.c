@@ -29,18 +29,31 @@ typedef struct wrapped_class {
 
 static wrapped_class *_Atomic first_class;
 
-static bool has_commit(jni_interface environment, void *sql) {
+// Returns the text after the first statement of sql, or NULL. A literal, a comment or a trigger can
+// contain a semicolon too.
+static char *skip_statement(const abi_function *slots, char *sql) {
+    char *end = sql;
+    for (bool is_complete = false; !is_complete && (end = strchr(end, ';')) != NULL;) {
+        char next = *++end;
+        *end = '\0';
+        is_complete = ((int (*)(const char *))slots[SLOT_complete])(sql);
+        *end = next;
+    }
+    return end;
+}
+
+static bool has_commit(jni_interface environment, const abi_function *slots, void *sql) {
     int length = get_length(environment, sql);
-    char *text = calloc((size_t)length + 1, 1), *separator = text;
+    char *text = calloc((size_t)length + 1, 1), *statement = text;
     if (text == NULL) {
         return true;
     }
     CALL_JNI(void, GET_BYTE_ARRAY_REGION_INDEX, void *, int, int, char *)
     (environment, sql, 0, length, text);
-    while ((separator = strchr(separator, ';')) != NULL &&
-           picket_classify_statement(++separator) != STATEMENT_COMMIT) {
+    while (statement != NULL && picket_classify_statement(statement) != STATEMENT_COMMIT) {
+        statement = skip_statement(slots, statement);
     }
-    bool is_found = separator != NULL;
+    bool is_found = statement != NULL;
     free(text);
     return is_found;
 }
@@ -62,7 +75,7 @@ static int execute_batch(jni_interface environment, void *database, void *sql) {
         void *exception =
             ((void *(*)(jni_interface))(*environment)[EXCEPTION_OCCURRED_INDEX])(environment);
         clear_exception(environment); // The rollback can call the program's listener.
-        if (has_commit(environment, sql)) {
+        if (has_commit(environment, slots, sql)) {
             picket_abort_transaction(&sqlite, connection);
         }
         clear_exception(environment);

@@ -1,14 +1,12 @@
 package sharing_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -74,9 +72,5 @@ func TestLateLocalAttachmentWaitsForAValueThatTheProgramHasRead(t *testing.T) {
 	require.Error(t, err)
 	_, err = waitForCopy()
 	require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err), err)
-	var violation error
-	if observer.MustExecute("SELECT count(*) FROM other.copy") != "0" {
-		violation = errors.New("the local file has a value of a failed commit")
-	}
-	knownbug.ExpectFailure(t, "a local file that is attached late can store a pending value", violation)
+	observer.ExpectOutput("SELECT count(*) FROM other.copy", "0")
 }

@@ -98,6 +98,7 @@ enum {
 enum {
     SLOT_close = 16,
     SLOT_column_name = 30,
+    SLOT_complete = 41,
     SLOT_data_count = 48,
     SLOT_db_handle = 49,
     SLOT_errcode = 52,

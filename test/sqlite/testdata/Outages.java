@@ -1,5 +1,5 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI
+// Usage: java Outages.java EXTENSION_PATH URI [abandon]
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -141,13 +141,29 @@ public class Outages {
                 }
             }
             // The program continues a transaction that the batch does not both begin and commit.
-            for (String[] batches : new String[][] {{"BEGIN", insert + "; bad; COMMIT"}, {"SELECT 1", "BEGIN; " + insert + "; bad"}}) {
+            for (String[] batches : new String[][] {{"BEGIN", insert + "; bad; COMMIT"}, {"SELECT 1", "BEGIN; " + insert + "; bad '; END'"}}) {
                 try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
                     statement.executeUpdate(batches[0]);
                     expectFailure(() -> statement.executeUpdate(batches[1]));
                     expectFailure(() -> statement.executeUpdate(insert));
                     statement.executeUpdate("DELETE FROM item WHERE id = 7; COMMIT");
                 }
+            }
+        }
+    }
+
+    // Prints how many rows a write has stored at its return, after another borrower has left a transaction open.
+    static void writeAfterAbandonedTransaction(String url) throws Exception {
+        try (var other = DriverManager.getConnection(url); var query = other.createStatement(); var pool = new HikariDataSource()) {
+            pool.setJdbcUrl(url);
+            pool.setMaximumPoolSize(1);
+            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                statement.execute("BEGIN");
+                expectFailure(() -> statement.execute("DELETE FROM missing"));
+            }
+            try (var connection = pool.getConnection()) {
+                insertItem(connection, "later");
+                System.out.println(query.executeQuery("SELECT count(*) FROM item WHERE value = 'later'").getInt(1));
             }
         }
     }
@@ -201,6 +217,10 @@ public class Outages {
     public static void main(String[] arguments) throws Exception {
         try (var loader = DriverManager.getConnection("jdbc:sqlite::memory:?enable_load_extension=true")) {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
+        }
+        if (arguments.length > 2) {
+            writeAfterAbandonedTransaction("jdbc:sqlite:" + arguments[1]);
+            return;
         }
         checkFailedBatches("jdbc:sqlite:" + arguments[1]);
         checkFailedFinalCommit("jdbc:sqlite:" + arguments[1]);
