@@ -142,6 +142,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The backup missed a loss of commits](bug-backup-misses-loss.md)
 - [One lost reply or unreadable object blocked restores and passes](bug-backup-one-fault-blocks-restores.md)
 - [A prune deleted data that restores needed](bug-backup-prune-deletes-needed-data.md)
+- [The repair of a damaged database dropped its snapshots](bug-backup-repair-drops-snapshots.md)
 - [A restore omitted snapshots or databases, and succeeded](bug-backup-restore-omits-snapshots.md)
 - [A restore succeeded with an older or a foreign state](bug-backup-restores-wrong-state.md)
 - [A revoked backup service received commits for 9 s](bug-backup-revoked-service.md)
@@ -243,6 +244,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The loss of one host during a drain stopped groups](bug-host-loss-during-a-swap.md)
 - [The loss of one host while groups changed their size lost commits](bug-host-loss-while-groups-resize.md)
 - [The idle copy of a cloned owner read stale rows](bug-idle-clone-reads-stale-rows.md)
+- [A connection failed after it had been idle during a whole agent](bug-idle-connection-fails-after-two-agents.md)
 - [An idle process never found the cluster again](bug-idle-process-loses-the-cluster.md)
 - [An import or export checked the wrong thing](bug-import-and-export-check-the-wrong-thing.md)
 - [A directory import silently omitted a linked subdirectory](bug-import-skips-linked-directory.md)
