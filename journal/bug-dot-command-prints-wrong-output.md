@@ -18,4 +18,4 @@ A shell that has loaded the extension with `SELECT load_extension` still exits o
 
 ## Test
 
-`TestShellReportsFailedReads` fails without the fix.
+`TestShellReportsFailedReads` fails without the fix, and shows the case of `SELECT load_extension`.

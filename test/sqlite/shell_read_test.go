@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestShellReportsFailedReads(t *testing.T) {
@@ -20,11 +21,12 @@ func TestShellReportsFailedReads(t *testing.T) {
 		creator := openConnection(t, cluster, mode+"?_journal_mode="+mode)
 		creator.executeStatements(createItems, "INSERT INTO item(value) VALUES (zeroblob(3000)), (zeroblob(3000))")
 		creator.close()
+		loadCommand := ".load " + extensionPath
 		// The last line of the output is 0 if no request has failed.
 		runShell := func(requestNumber int, input string, arguments ...string) (string, error) {
 			shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), arguments...)
 			shell.Dir = t.TempDir()
-			shell.Stdin = strings.NewReader(fmt.Sprintf(".load %s\n.open file:%s?vfs=picket\nPRAGMA picket_fail_%d;\n%s\nPRAGMA picket_fail_0;\n", extensionPath, mode, requestNumber, input))
+			shell.Stdin = strings.NewReader(fmt.Sprintf("%s\n.open file:%s?vfs=picket\nPRAGMA picket_fail_%d;\n%s\nPRAGMA picket_fail_0;\n", loadCommand, mode, requestNumber, input))
 			output, err := shell.Output()
 			return string(output), err
 		}
@@ -59,16 +61,22 @@ func TestShellReportsFailedReads(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement of .read")
 
-		t.Run("wrong output", func(t *testing.T) {
+		findWrongOutput := func() error {
 			expectedOutput, err := runShell(0, ".sha3sum")
 			require.NoError(t, err)
 			for requestNumber := 1; ; requestNumber++ {
-				output, err := runShell(requestNumber, ".sha3sum")
-				if err == nil {
-					break
+				if output, err := runShell(requestNumber, ".sha3sum"); err == nil {
+					return nil
+				} else if !strings.HasPrefix(expectedOutput, output) {
+					return fmt.Errorf("output %q, expected a prefix of %q", output, expectedOutput)
 				}
-				require.True(t, strings.HasPrefix(expectedOutput, output), "output %q, expected a prefix of %q", output, expectedOutput)
 			}
+		}
+		require.NoError(t, findWrongOutput())
+		loadCommand = "SELECT load_extension('" + extensionPath + "');"
+		violation := findWrongOutput()
+		t.Run("load by SQL", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "after SELECT load_extension, a dot-command prints wrong output after a failed read", violation)
 		})
 	})
 }
