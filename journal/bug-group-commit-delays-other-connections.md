@@ -13,6 +13,9 @@ The turn expires after 10 ms like any grant, so a thread that is not scheduled f
 
 `TestGroupCommitDoesNotOvertakeWriterBetweenSleeps` fails without the fix. It uses a simulated clock. An earlier test with real connections showed no overtaking in three runs with the fix, but depends on those 10 ms, and was removed.
 
+The first version missed the rollback modes, as the tester's script showed: no result after 35 s and 114 other commits. There the attempt waited in its read of page 1, so it ignored `busy_timeout`, and counted as a new arrival afterwards.
+While commits are pending, such a write is now refused its shared lock, and queues. With `busy_timeout=0` it gets `SQLITE_BUSY` instead of that wait. `TestWriterInRollbackModeQueuesBehindPendingCommit` fails without that.
+
 ## The reader
 
 A new connection reads page 1 before it opens the WAL, and so without a snapshot. That read waited for a pending commit that had changed the page count, and failed with it.

@@ -15,7 +15,12 @@ import (
 // startGrowingCommit returns a database in WAL mode with one pending commit, which adds pages and whose record the proxies hold.
 func startGrowingCommit(t *testing.T) *pendingGroups {
 	t.Helper()
-	g := &pendingGroups{t: t, cluster: harness.StartCluster(t, "--monitors", "1", "--lease", "30s"), database: "orders", journalMode: "wal"}
+	return startGrowingCommitInMode(t, "wal")
+}
+
+func startGrowingCommitInMode(t *testing.T, journalMode string) *pendingGroups {
+	t.Helper()
+	g := &pendingGroups{t: t, cluster: harness.StartCluster(t, "--monitors", "1", "--lease", "30s"), database: "orders", journalMode: journalMode}
 	g.openConnections(harness.Driver)
 	g.holdRecords()
 	g.writers[0].expectOutput(t, "", "BEGIN IMMEDIATE", insertItems("item", 20, 5000))
@@ -31,6 +36,17 @@ func (g *pendingGroups) holdLargeRecords() {
 			return hasRecords(message) && len(message.(*wire.Append).Records[0].Record.Payload) > 50_000
 		})
 	}
+}
+
+// A wait in the read of page 1 would ignore busy_timeout, and cost the writer its position in the queue.
+func TestWriterInRollbackModeQueuesBehindPendingCommit(t *testing.T) {
+	t.Parallel()
+	g := startGrowingCommitInMode(t, "delete")
+	g.serial.expectCode(t, sqlclient.CodeBusy, "PRAGMA busy_timeout=20", incrementCold)
+	write := g.serial.startCall("PRAGMA busy_timeout=60000", incrementCold, selectCold)
+	g.releaseRecords()
+	executor(g.commits[0].waitForResult).expectOutput(t, "")
+	executor(write.waitForResult).expectOutput(t, "1")
 }
 
 func TestNewReaderDoesNotWaitForPendingCommit(t *testing.T) {

@@ -69,11 +69,21 @@ static int check_new_level(picket_file *file, int previous_level) {
     return CALL_FILE(file, OP_INVALIDATE_CACHE);
 }
 
+// Without group commit, the first read of a write would wait for the pending commits, beyond its
+// busy_timeout and outside the queue. Its shared lock would then meet the next writer.
+static int hold_requested_level(picket_file *file, int level) {
+    bool must_queue = file->requested_level == ABI_LOCK_NONE && picket_has_pending_commits(file) &&
+                      !picket_may_group(file) && file->connection != NULL &&
+                      picket_has_statement(file, picket_is_running_write);
+    return must_queue ? picket_refuse_lock(file, ABI_LOCK_RESERVED)
+                      : picket_hold_level(file, level);
+}
+
 static int raise_level(picket_file *file, int level) {
     int previous_level = file->requested_level, previous_held_level = file->held_level;
     // The locks of an ended session would only block others, or be blocked forever.
     int code = LOAD(*file->session_status) < SESSION_DRAINING ? CALL_FILE(file, OP_CHECK_FAILURE)
-                                                              : picket_hold_level(file, level);
+                                                              : hold_requested_level(file, level);
     if (code != ABI_OK) {
         return code;
     }
