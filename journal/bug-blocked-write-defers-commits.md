@@ -10,15 +10,23 @@ The extension's checks of [unfinished writes](bug-other-connectors-hide-failed-c
 
 ## Fix
 
-When a write starts in autocommit mode and no other statement is executing, any active write without a row is a blocked one. It has changed nothing, so `blocked_write.c` resets it, and its next step starts again.
+When a statement starts and no other is executing, any active write without a row is a blocked one. It has changed nothing, so `blocked_write.c` resets it, and its next step starts again.
 The VFS installs a trace callback for that when it refuses a lock, which covers every connector and C. The callbacks of PHP and Node.js do the same always, because the VFS does not see the `SQLITE_BUSY` of an attached local file.
 
 The trace callbacks of PHP, Node.js and Java found their copy of SQLite by their return address, which is wrong when a callback of the VFS forwards the event. It is now their context. This was found by reading.
 
+## Faults of the first version
+
+A model that tested the fix found two.
+
+- One `VACUUM` in WAL mode disabled the program's trace callback and those of the extension, which lost writes in Java and Node.js, and crashed Ruby. Each restart of the WAL that readers refused installed the callback, and `VACUUM` clears the trace mask while it runs, so the wrong mask was saved.
+  No callback is now installed during `VACUUM`, and only the locks that start a transaction install this one.
+- It reset the statement only before a write. Reads in autocommit mode therefore stayed at one snapshot, and kept the shared lock.
+
 ## Cost
 
-The first write after a refused lock visits the connection's prepared statements, as does each autocommit write in PHP and Node.js. This was not measured. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.
+A refused lock and the statement after it visit the connection's prepared statements, as does each statement in PHP and Node.js. This was not measured. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.
 
 ## Test
 
-`TestWriteCommitsAfterBlockedStatement` fails without the fix, for C, PHP and `node:sqlite`.
+`TestWriteCommitsAfterBlockedStatement` fails without the fix, for C, PHP and `node:sqlite`. It and `TestVacuumKeepsTraceCallback` fail with the first version.

@@ -226,6 +226,7 @@ static int refuse_deferred_write(unsigned event, void *context, void *statement,
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     // The VFS does not see the SQLITE_BUSY of an attached local file.
     if (picket_reset_blocked_writes(&sqlite, connection, statement, text) &&
+        !sqlite.stmt_readonly(statement) && sqlite.get_autocommit(connection) &&
         sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE &&
         picket_has_pending_write(connection, slots, picket_has_unread_row) &&
         picket_has_writable_database(connection, slots) && !is_in_loop_or_commit(slots)) {

@@ -24,8 +24,11 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 			writer.runCommand(calls[0])
 			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
 			other.runCommand("ROLLBACK")
-			writer.runCommand(calls[1] + ";" + countItems + ";" + insertItem)
-			require.Equal(t, fmt.Sprint(index+1), other.runCommand(countItems))
+			writer.runCommand(calls[1] + ";" + countItems)
+			other.runCommand(insertItem)
+			require.Equal(t, fmt.Sprint(2*index+1), writer.runCommand(countItems))
+			writer.runCommand(insertItem)
+			require.Equal(t, fmt.Sprint(2*index+2), other.runCommand(countItems))
 		}
 	})
 	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
@@ -42,5 +45,23 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 			arguments := []string{"file:" + connector + table + "?vfs=picket", "file:" + filepath.Join(t.TempDir(), "local") + "?vfs=unix", "INSERT INTO " + table + "(value) VALUES ('blocked')"}
 			require.Equal(t, "1", runWithOutages(t, cluster, command[0], append(command[1:], arguments...)...), table)
 		}
+	})
+}
+
+// VACUUM clears the trace mask while it runs. The first one meets a lock.
+func TestVacuumKeepsTraceCallback(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		traced := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		traced.runCommand("PRAGMA journal_mode=" + mode + ";" + createItems + ";" + countItems)
+		require.Equal(t, "0", traced.runCommand("trace"))
+		other.runCommand("BEGIN IMMEDIATE")
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), traced.runCommand("try VACUUM"))
+		other.runCommand("ROLLBACK")
+		traced.runCommand("VACUUM; SELECT 1; SELECT 2")
+		require.Equal(t, "4", traced.runCommand("trace"))
 	})
 }

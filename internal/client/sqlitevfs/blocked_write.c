@@ -1,9 +1,9 @@
-// Keeps a write that has got SQLITE_BUSY from deferring the commits of later writes.
+// Keeps a write that has got SQLITE_BUSY from holding later transactions open.
 //
 // Such a statement stays active until its reset, which some programs and connectors omit. In
-// autocommit mode SQLite commits no other write meanwhile, and that reset rolls them all back. So
-// from a refused lock on, a trace callback resets the statement before the next such write. It has
-// not changed anything, and its next step starts again.
+// autocommit mode SQLite meanwhile ends no transaction: reads keep their snapshot, and that reset
+// rolls all writes back. So from a refused lock on, a trace callback resets the statement before
+// the next one. It has not changed anything, and its next step starts again.
 #include "failure.h"
 #include "glue.h"
 
@@ -16,8 +16,11 @@ static bool is_blocked_write(const abi_routines *sqlite, sqlite3_stmt *statement
 
 bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
                                  sqlite3_stmt *current, const char *text) {
-    if (text != sqlite->sql(current) || sqlite->stmt_readonly(current) ||
-        !sqlite->get_autocommit(connection)) {
+    // PRAGMA incremental_vacuum has rows without columns. Its reset must not be the one that
+    // commits.
+    if (text != sqlite->sql(current) ||
+        (sqlite->stmt_readonly(current) && sqlite->get_autocommit(connection) &&
+         sqlite->txn_state(connection, NULL) == ABI_TXN_WRITE)) {
         return false;
     }
     for (sqlite3_stmt *statement = NULL; (statement = sqlite->next_stmt(connection, statement));) {

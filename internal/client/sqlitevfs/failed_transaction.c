@@ -133,20 +133,9 @@ static int handle_trace_event(unsigned event, void *context, void *subject, void
     return 0;
 }
 
-// Returns a bit set of the kinds of the running statements.
-static unsigned find_running_kinds(const abi_routines *sqlite, sqlite3 *connection) {
-    unsigned kinds = 0;
-    for (sqlite3_stmt *statement = NULL; (statement = sqlite->next_stmt(connection, statement));) {
-        if (sqlite->stmt_busy(statement)) {
-            kinds |= 1u << picket_classify_statement(sqlite->sql(statement));
-        }
-    }
-    return kinds;
-}
-
 // A commit runs in autocommit mode, and so does the first lock of BEGIN IMMEDIATE.
 static int classify_failure(const abi_routines *sqlite, sqlite3 *connection) {
-    unsigned kinds = find_running_kinds(sqlite, connection);
+    unsigned kinds = picket_find_running_kinds(sqlite, connection);
     if (kinds & (1u << STATEMENT_ROLLBACK | 1u << STATEMENT_VACUUM)) {
         return FAILURE_NONE;
     }
@@ -187,7 +176,7 @@ void picket_record_transaction_failure(picket_file *file) { start_watch(file, fa
 
 void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection) {
     // The close of a connection rolls back without a statement.
-    if (find_running_kinds(sqlite, connection) == 0) {
+    if (picket_find_running_kinds(sqlite, connection) == 0) {
         return;
     }
     picket_file *file;
@@ -231,7 +220,7 @@ void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connectio
 int picket_record_lock_result(picket_file *file, int code) {
     if (picket_host_assumes_transaction != NULL && (code & 0xff) == ABI_BUSY &&
         file->connection != NULL &&
-        find_running_kinds(&file->vfs->sqlite, *file->connection) & 1u << STATEMENT_BEGIN &&
+        picket_find_running_kinds(&file->vfs->sqlite, *file->connection) & 1u << STATEMENT_BEGIN &&
         find_record(&file->vfs->sqlite, *file->connection) == NULL &&
         picket_host_assumes_transaction()) {
         picket_record_transaction_failure(file);

@@ -4,6 +4,8 @@
 
 #include <string.h>
 
+#include "statement_kind.h"
+
 enum { SEARCH_SIZE = 448 }; // The fields end before offset 300, and the structure after 700.
 
 // The private flags of sqlite3_trace and sqlite3_profile, and a mask that no statement sees.
@@ -14,13 +16,25 @@ static int dispatch_event(unsigned event, void *hook, void *subject, void *detai
     return target.callback(event, target.context, subject, detail);
 }
 
+unsigned picket_find_running_kinds(const abi_routines *sqlite, sqlite3 *connection) {
+    unsigned kinds = 0;
+    for (sqlite3_stmt *statement = NULL; (statement = sqlite->next_stmt(connection, statement));) {
+        if (sqlite->stmt_busy(statement)) {
+            kinds |= 1u << picket_classify_statement(sqlite->sql(statement));
+        }
+    }
+    return kinds;
+}
+
 bool picket_install_trace_hook(picket_trace_hook *hook, const abi_routines *sqlite,
                                sqlite3 *connection, picket_trace_target own_target) {
     *hook = (picket_trace_hook){.sqlite = sqlite, .own_target = own_target};
     picket_trace_target target = {dispatch_event, hook};
     unsigned char *fields = (unsigned char *)connection, original[SEARCH_SIZE], probed[SEARCH_SIZE];
     memcpy(original, fields, SEARCH_SIZE);
+    // VACUUM clears the mask, and afterwards restores the one that it has found.
     if (sqlite->trace_v2 == NULL ||
+        picket_find_running_kinds(sqlite, connection) & 1u << STATEMENT_VACUUM ||
         sqlite->trace_v2(connection, PROBE_MASK, target.callback, target.context) != ABI_OK) {
         return false;
     }

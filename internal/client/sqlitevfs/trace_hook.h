@@ -22,9 +22,12 @@ typedef struct {
 
 #pragma GCC visibility push(hidden)
 
+// Returns a bit set of the picket_statement_kind of each running statement.
+unsigned picket_find_running_kinds(const abi_routines *sqlite, sqlite3 *connection);
+
 // Makes SQLite call own_target at the start of each statement, and for the application's events.
-// Returns false if SQLite is built without tracing. A connection can have several hooks, which are
-// removed in any order. hook must keep its address until then.
+// Returns false if SQLite is built without tracing, and during VACUUM. A connection can have
+// several hooks, which are removed in any order. hook must keep its address until then.
 bool picket_install_trace_hook(picket_trace_hook *hook, const abi_routines *sqlite,
                                sqlite3 *connection, picket_trace_target own_target);
 

@@ -236,7 +236,11 @@ int picket_lock_index(abi_file *base, int first_slot, int slot_count, int flags)
         file->is_restarting = false;
         int code = flags & ABI_SHM_EXCLUSIVE ? lock_exclusive(file, slot) : lock_shared(file, slot);
         wal->held_slots |= code == ABI_OK ? mask : 0;
-        return picket_record_lock_result(file, picket_watch_blocked_write(file, code));
+        // SQLite continues without the other locks, or ends its statement.
+        if (flags & ABI_SHM_EXCLUSIVE ? slot == WRITE_SLOT : wal->held_slots == 0) {
+            code = picket_watch_blocked_write(file, code);
+        }
+        return picket_record_lock_result(file, code);
     }
     if (!(wal->held_slots & mask)) {
         return ABI_OK;

@@ -5,6 +5,7 @@
 //     size              Answers with the xFileSize of main.
 //     backup            Copies one page of main, and answers with the result code.
 //     step SQL          Steps SQL once, keeps the statement, and answers with the result code.
+//     trace             Sets a trace callback, and answers with the number of its calls so far.
 //     untrace           Removes the trace callback.
 //     try SQL           Runs SQL, and answers with its result code.
 //     Any other line    Is SQL, and is answered with its last value.
@@ -48,6 +49,11 @@ static void copy_first_page(sqlite3 *connection, char *answer) {
     sqlite3_close(destination);
 }
 
+static int count_event(unsigned event, void *event_count, void *statement, void *text) {
+    ++*(int *)event_count;
+    return 0;
+}
+
 int main(int argument_count, char **arguments) {
     load_extension(arguments[1]);
     sqlite3 *connection = open_database(arguments[2], NULL);
@@ -65,6 +71,10 @@ int main(int argument_count, char **arguments) {
             sqlite3_stmt *statement = NULL;
             sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
             sprintf(answer, "%d", sqlite3_step(statement));
+        } else if (strcmp(line, "trace") == 0) {
+            static int event_count;
+            sqlite3_trace_v2(connection, SQLITE_TRACE_STMT, count_event, &event_count);
+            sprintf(answer, "%d", event_count);
         } else if (strcmp(line, "untrace") == 0) {
             sqlite3_trace_v2(connection, 0, NULL, NULL);
         } else if (strncmp(line, "try ", strlen("try ")) == 0) {
