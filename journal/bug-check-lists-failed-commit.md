@@ -10,6 +10,8 @@ Found by a model that tested `db resolve`, and shown in the simulation.
 
 It makes the same comparison, and omits a commit that the shards prove to have failed. If the comparison itself fails, the commit stays in the list.
 
+`picket status` said of such a database that no node has a copy of its data, as a model that tested the commands noticed. It now names both kinds of damage.
+
 ## Cost
 
 `db check` reads the log and the last batches of each database with conflicting commits.

@@ -18,7 +18,7 @@ func explainHealth(cluster *status.Cluster) string {
 	groups := cluster.Groups
 	switch {
 	case cluster.DamagedDatabaseCount > 0:
-		return fmt.Sprintf("%d databases have data of which no reachable node has a copy", cluster.DamagedDatabaseCount)
+		return fmt.Sprintf("%d databases have data of which no reachable node has a copy, or conflicting commits", cluster.DamagedDatabaseCount)
 	case groups.Unavailable > 0 && groups.Unavailable == groups.FirstOpenBlocked:
 		return fmt.Sprintf("%d of %d groups have had a loss, and the first open of each of their databases fails while a node or its disk is absent", groups.Unavailable, groups.Total)
 	case groups.Unavailable > 0:

@@ -267,5 +267,5 @@ func abandonNodes(t *testing.T, cluster *harness.Cluster, ids ...placement.NodeI
 		}
 		return nil
 	})
-	expectFailure(t, cluster, 3, "UNAVAILABLE: 1 databases have data of which no reachable node has a copy", "status")
+	expectFailure(t, cluster, 3, "UNAVAILABLE: 1 databases have data of which no reachable node has a copy, or conflicting commits", "status")
 }

@@ -59,7 +59,7 @@ type Cluster struct {
 	// UnderReplicatedShardCount and UnderReplicatedLogCount count those with fewer than three current, intact copies.
 	UnderReplicatedShardCount int `json:"under_replicated_shard_count"`
 	UnderReplicatedLogCount   int `json:"under_replicated_log_count"`
-	// DamagedDatabaseCount counts the databases with data of which no reachable node has a copy.
+	// DamagedDatabaseCount counts the databases with data of which no reachable node has a copy, or with conflicting commits.
 	DamagedDatabaseCount int `json:"damaged_database_count"`
 	// DiskCapacity and DiskAvailable are sums in bytes over the nodes that answer.
 	DiskCapacity  uint64    `json:"disk_capacity"`

@@ -38,7 +38,7 @@ var definitions = map[string]definition{
 	"waiting_groups":          defineGauge("Groups that wait for a node's disk."),
 	"two_copy_groups":         defineGauge("Groups of three members that commit on two copies."),
 	"unverified_groups":       defineGauge("Groups whose copies the latest audit could not count."),
-	"damaged_databases":       defineGauge("Databases with data of which no reachable node has a copy."),
+	"damaged_databases":       defineGauge("Databases with data of which no reachable node has a copy, or with conflicting commits."),
 	"under_replicated_shards": defineGauge("Shards with fewer than three current copies."),
 	"under_replicated_logs":   defineGauge("Commit logs with fewer than three current copies."),
 	"stale_shards":            defineGauge("Shard copies in the cluster that await repair."),
