@@ -10,7 +10,7 @@ The extension's checks of [unfinished writes](bug-other-connectors-hide-failed-c
 
 ## Fix
 
-When a statement starts and no other is executing, any active write without a row is a blocked one. It has changed nothing, so `blocked_write.c` resets it, and its next step starts again.
+When a statement starts and no other is executing, any active statement without a row is a blocked one. It has changed nothing, so `blocked_write.c` resets it, and its next step starts again.
 The VFS installs a trace callback for that when it refuses a lock, which covers every connector and C. The callbacks of PHP and Node.js do the same always, because the VFS does not see the `SQLITE_BUSY` of an attached local file.
 
 The trace callbacks of PHP, Node.js and Java found their copy of SQLite by their return address, which is wrong when a callback of the VFS forwards the event. It is now their context. This was found by reading.
@@ -21,7 +21,10 @@ A model that tested the fix found two.
 
 - One `VACUUM` in WAL mode disabled the program's trace callback and those of the extension, which lost writes in Java and Node.js, and crashed Ruby. Each restart of the WAL that readers refused installed the callback, and `VACUUM` clears the trace mask while it runs, so the wrong mask was saved.
   No callback is now installed during `VACUUM`, and only the locks that start a transaction install this one.
-- It reset the statement only before a write. Reads in autocommit mode therefore stayed at one snapshot, and kept the shared lock.
+- It reset the statement only before a write. Reads in autocommit mode therefore stayed at one snapshot, and kept the shared lock. A blocked read or `COMMIT` does the same, and is reset too.
+
+`check_cleared_error` of `commits.py` then showed false successes on a connection that threads share. Python takes an error from `sqlite3_finalize`, and another thread's statement had reset the blocked one before that.
+The VFS's callback now resets nothing once a second thread has used the connection since the refusal. Such a C program must reset its statement, as on a local file.
 
 ## Cost
 

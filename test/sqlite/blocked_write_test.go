@@ -31,6 +31,16 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 			require.Equal(t, fmt.Sprint(2*index+2), other.runCommand(countItems))
 		}
 	})
+	t.Run("commit", func(t *testing.T) { // SQLite counts COMMIT as a read.
+		writer := startCConnection(t, cluster, programPath, "commit", "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, "commit", "share=host", host.Environment...)
+		writer.runCommand(createItems + "; BEGIN;" + insertItem)
+		other.runCommand("BEGIN;" + countItems)
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step COMMIT"))
+		other.runCommand("ROLLBACK")
+		require.Equal(t, "1", writer.runCommand("COMMIT;"+countItems))
+		require.Equal(t, "0", other.runCommand("try "+insertItem))
+	})
 	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
 		var command []string
 		if connector == "PHP" {

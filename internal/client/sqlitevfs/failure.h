@@ -50,7 +50,7 @@ void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connectio
 void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, const char *sql,
                                bool requires_rollback);
 
-// Is for the trace event of current, with its text. Resets the writes that SQLITE_BUSY has left
+// Is for the trace event of current, with its text. Resets the statements that SQLITE_BUSY has left
 // active. Returns false if that must wait for a later statement.
 bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
                                  sqlite3_stmt *current, const char *text);

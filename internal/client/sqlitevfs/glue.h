@@ -2,6 +2,7 @@
 #ifndef PICKET_GLUE_H
 #define PICKET_GLUE_H
 
+#include <pthread.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -126,8 +127,10 @@ typedef struct picket_file {
     int queue_capacity;
     picket_write_filter written;
     picket_failed_transaction failed_transaction;
-    picket_trace_hook attachment_hook;          // See late_attachment.c.
-    picket_trace_hook busy_hook;                // See blocked_write.c.
+    picket_trace_hook attachment_hook; // See late_attachment.c.
+    picket_trace_hook busy_hook;       // See blocked_write.c for this and the next two.
+    pthread_t blocked_thread;
+    bool has_other_thread;
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;

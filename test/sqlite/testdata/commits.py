@@ -359,6 +359,7 @@ def check_cleared_error() -> None:
             ("BEGIN IMMEDIATE", lambda: used_cursor.execute(PLAIN_INSERT)),
             ("BEGIN IMMEDIATE", lambda: shared.executemany(PLAIN_INSERT, [(), ()])),
             ("BEGIN; SELECT * FROM item", lambda: shared.executescript(PLAIN_INSERT)),
+            ("BEGIN IMMEDIATE", lambda: shared.executescript(PLAIN_INSERT)),
             ("BEGIN; SELECT * FROM item", lambda: commit_transaction(False)),
             ("BEGIN; SELECT * FROM item", lambda: commit_transaction(True)),
         ]
