@@ -26,6 +26,11 @@ A model that tested the fix found two.
 `check_cleared_error` of `commits.py` then showed false successes on a connection that threads share. Python takes an error from `sqlite3_finalize`, and another thread's statement had reset the blocked one before that.
 The VFS's callback now resets nothing once a second thread has used the connection since the refusal. Such a C program must reset its statement, as on a local file.
 
+## What remains
+
+If the statement was blocked beside a cursor, it keeps that cursor's snapshot, and the next query reads it once. The reset comes when SQLite already counts that query as a reader. The case `cursor` of the test shows it.
+A reset at the end of the cursor, from a profile callback, has not been tried.
+
 ## Cost
 
 A refused lock and the statement after it visit the connection's prepared statements, as does each statement in PHP and Node.js. This was not measured. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.

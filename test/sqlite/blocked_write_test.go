@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -40,6 +41,21 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 		other.runCommand("ROLLBACK")
 		require.Equal(t, "1", writer.runCommand("COMMIT;"+countItems))
 		require.Equal(t, "0", other.runCommand("try "+insertItem))
+	})
+	t.Run("cursor", func(t *testing.T) {
+		writer := startCConnection(t, cluster, programPath, "cursor", "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, "cursor", "share=host", host.Environment...)
+		writer.runCommand("PRAGMA journal_mode=WAL;" + createItems)
+		writer.runCommand("step SELECT name FROM sqlite_schema")
+		other.runCommand(insertItem)
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
+		writer.runCommand("close")
+		var violation error
+		if rowCount := writer.runCommand(countItems); rowCount != "1" {
+			violation = fmt.Errorf("the query has counted %s rows, expected 1", rowCount)
+		}
+		require.Equal(t, "1", writer.runCommand(countItems))
+		knownbug.ExpectFailure(t, "a blocked statement passes the snapshot of an ended cursor to the next query", violation)
 	})
 	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
 		var command []string

@@ -5,6 +5,7 @@
 //     size              Answers with the xFileSize of main.
 //     backup            Copies one page of main, and answers with the result code.
 //     step SQL          Steps SQL once, keeps the statement, and answers with the result code.
+//     close             Resets each statement that has a row.
 //     trace             Sets a trace callback, and answers with the number of its calls so far.
 //     untrace           Removes the trace callback.
 //     try SQL           Runs SQL, and answers with its result code.
@@ -71,6 +72,10 @@ int main(int argument_count, char **arguments) {
             sqlite3_stmt *statement = NULL;
             sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
             sprintf(answer, "%d", sqlite3_step(statement));
+        } else if (strcmp(line, "close") == 0) {
+            for (sqlite3_stmt *cursor = NULL; (cursor = sqlite3_next_stmt(connection, cursor));) {
+                sqlite3_reset(sqlite3_data_count(cursor) > 0 ? cursor : NULL);
+            }
         } else if (strcmp(line, "trace") == 0) {
             static int event_count;
             sqlite3_trace_v2(connection, SQLITE_TRACE_STMT, count_event, &event_count);
