@@ -196,7 +196,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 		}
 	}
 	forcesBase := c.ForcesBase || copied.needsBase
-	tip, err := writer.FindTip(ctx, copied.logs, copied.position, copied.history)
+	tip, err := writer.FindTip(ctx, copied.logs)
 	if err != nil {
 		return err
 	}

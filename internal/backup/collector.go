@@ -201,8 +201,11 @@ func convertTimes(request *wire.ForwardRecords, now, monotonicNow time.Time) {
 		sendTime -= max(monotonicNow.UnixMicro()-request.MaxServiceTime, 0)
 	}
 	for _, log := range request.Logs {
+		// A late log is no interval of restorable states. The flag covers all of it, so that it needs no further run.
+		isTooOld := slices.ContainsFunc(log.Records, func(record wire.TimedRecord) bool { return request.SendTime-record.Time > sendTime-minTime })
 		for index := range log.Records {
 			record := &log.Records[index]
+			record.IsLate = record.IsLate || isTooOld
 			record.Time = sendTime - min(max(request.SendTime-record.Time, 0), sendTime-minTime)
 		}
 	}

@@ -224,3 +224,13 @@ func FuzzForwardedRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestRecordsBeyondTheMaxAgeAreLate(t *testing.T) {
+	t.Parallel()
+	for age, isLate := range map[time.Duration]bool{maxRecordAge: false, maxRecordAge + time.Second: true} {
+		request, now := buildRequest(testName, 1), time.Now()
+		request.SendTime = request.Logs[0].Records[0].Time + age.Microseconds()
+		convertTimes(request, now, now)
+		require.Equal(t, isLate, request.Logs[0].Records[0].IsLate, "age %v", age)
+	}
+}

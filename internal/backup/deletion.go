@@ -72,8 +72,12 @@ func (c *Copier) recordDatabaseDeletion(ctx context.Context, name string) error 
 	if !errors.Is(err, quorum.ErrNotFound) {
 		return err
 	}
-	writer, err := c.Archive.GetSeries(name).OpenWriter(ctx)
-	if err == nil && writer.NewestIntact != nil && writer.NewestIntact.Position.Exists {
+	series := c.Archive.GetSeries(name)
+	writer, err := series.OpenWriter(ctx)
+	if err != nil || writer.NewestIntact == nil || !writer.NewestIntact.Position.Exists {
+		return err
+	}
+	if _, err = writer.FindTip(ctx, series.NewLogReader()); err == nil {
 		_, err = c.recordDeletion(ctx, writer)
 	}
 	return err

@@ -82,7 +82,7 @@ func TestRestoreFailsBeforePointsThatAClockHasPostdated(t *testing.T) {
 func (f *logFixture) findLossTime() time.Time {
 	writer, err := f.series.OpenWriter(f.Context())
 	require.NoError(f, err)
-	tip, err := writer.FindTip(f.Context(), f.series.NewLogReader(), f.database.position, f.database.GetHistory())
+	tip, err := writer.FindTip(f.Context(), f.series.NewLogReader())
 	require.NoError(f, err)
 	return tip.FindLossTime(f.database.position, f.database.GetHistory())
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
@@ -61,5 +62,24 @@ func TestKnownBugLostEndOfTheNewestLogLooksLikeAGap(t *testing.T) {
 			violation = errors.New("the restore has succeeded without the last commits")
 		}
 		knownbug.ExpectFailure(f, "a lost log object looks like a gap", violation)
+	})
+}
+
+func TestLostLogObjectOfADeletedDatabaseIsDamage(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		f.storeBundle(f.commitRecords(2))
+		writer := f.openWriter()
+		_, err := writer.FindTip(f.Context(), f.series.NewLogReader())
+		require.NoError(f, err)
+		_, err = writer.AddDeletion(f.Context(), wire.LockState{Last: wire.Position{LSN: f.database.position.LSN + 1}}, f.database.GetHistory())
+		require.NoError(f, err)
+		f.loseLogObject(f.listLogKeys(logDirectory)[0])
+		state, err := f.series.NewLogReader().FindState(f.Context(), f.series, nil)
+		require.NoError(f, err)
+		require.ErrorIs(f, state.walkLog(f.Context(), func(*wire.Record) error { return nil }), ErrDamaged)
+		verification, err := f.series.Verify(f.Context())
+		require.NoError(f, err)
+		require.Len(f, verification.Problems, 1)
 	})
 }

@@ -35,11 +35,11 @@ type Tip struct {
 	observedPositions []placement.HistoryPosition
 }
 
-// FindTip returns nil if the series has no intact state, or if the cluster has listed no database at position and the timeline is unchanged.
+// FindTip returns nil if the series has no intact state. It also gives the next point the end of the log.
 // It precedes the scan of the database. A position that equals that of the newest point excludes no loss, because the log can continue after it.
-func (w *Writer) FindTip(ctx context.Context, logs *LogReader, position wire.Position, history *placement.History) (*Tip, error) {
+func (w *Writer) FindTip(ctx context.Context, logs *LogReader) (*Tip, error) {
 	newest := w.Newest
-	if newest == nil || !newest.Position.Exists || history.GetPosition().TimelineID == newest.history.TimelineID && !position.Exists {
+	if newest == nil || !newest.Position.Exists {
 		return nil, nil //nolint:nilnil // No tip is a valid result.
 	}
 	tip, err := logs.findTip(ctx, w.series, newest, math.MaxInt64)

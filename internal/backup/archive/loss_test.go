@@ -20,7 +20,7 @@ func (f *logFixture) findConfirmedLossTime(series Series) time.Time {
 	time.Sleep(time.Second)
 	writer, err := series.OpenWriter(f.Context())
 	require.NoError(f, err)
-	tip, err := writer.FindTip(f.Context(), series.NewLogReader(), f.database.position, f.database.GetHistory())
+	tip, err := writer.FindTip(f.Context(), series.NewLogReader())
 	require.NoError(f, err)
 	writer.CheckLoss(f.Context(), tip, f.database, func(use func(*os.File) error) error {
 		file, err := os.Create(filepath.Join(f.TempDir(), "compared"))

@@ -39,12 +39,15 @@ func (r *LogReader) FindState(ctx context.Context, s Series, limit *time.Time) (
 		series: s, logs: r, manifest: manifest, maxTime: math.MaxInt64,
 	}
 	if limit != nil {
+		state.maxTime = limit.UnixMicro()
+	}
+	if limit != nil || !deletionTime.IsZero() {
 		// The successor may be missing or damaged, because the restore does not need it.
 		successor, err := s.ReadManifest(ctx, Point{sequence: manifest.sequence + 1})
 		if ignoreDamage(err) != nil {
 			return nil, err
 		}
-		state.maxTime, state.logEnd = limit.UnixMicro(), manifest.getLogEnd(successor)
+		state.logEnd = manifest.getLogEnd(successor)
 	}
 	return state, nil
 }

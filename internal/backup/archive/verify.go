@@ -29,7 +29,8 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 		result.Problems = append(result.Problems, err)
 	}
 	layerErrors := map[layerID]error{}
-	var manifests []*Manifest
+	// manifests omits the deletions of allManifests.
+	var manifests, allManifests []*Manifest
 	for pointIndex, point := range points {
 		manifest, err := s.ReadManifest(ctx, point)
 		errs := []error{err}
@@ -37,7 +38,7 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 			manifests = append(manifests, manifest)
 		}
 		if err == nil {
-			result.Name = manifest.Name
+			result.Name, allManifests = manifest.Name, append(allManifests, manifest)
 			for _, used := range manifest.layers {
 				if _, isVerified := layerErrors[used.layerID]; !isVerified {
 					layerErrors[used.layerID] = s.verifyLayer(ctx, used)
@@ -64,7 +65,7 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 	if result.Problems = append(result.Problems, problems...); err != nil {
 		return result, err
 	}
-	problems, err = s.verifyLogEnds(ctx, manifests)
+	problems, err = s.verifyLogEnds(ctx, allManifests)
 	result.Problems = append(result.Problems, problems...)
 	return result, err
 }
