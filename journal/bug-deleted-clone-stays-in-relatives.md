@@ -18,22 +18,10 @@ Writing back each window that differs was rejected. Clones with scattered change
 
 If the first database cannot be copied before its clones, the node stores one more whole copy. Files that were shared in this way before stay so.
 
-## Clones that start from each other
+## What remains
 
-If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. The first clone's rows are then in the frozen base, under a delta of each other clone.
-
-After a deletion, the node now zeroes every byte of that base which all remaining users have replaced. This needs no space and no new kind of transfer, and also cleans the files of earlier releases at a start.
-Only deltas in run files count, so the node first folds the users. A copy no longer takes another database's logged deltas or small run files, which can hold that database's rows too.
-
-### Cost
-
-A pass reads the run files of a family until a user needs a whole window, reads the blocks that all users have changed, and writes those that are not yet erased, without a rate limit. It runs 5 s after a deletion in a family with clones, and after each start.
-A copy stores up to 1 MiB or 1/128 of a shard again that it used to share. Neither was measured.
-
-### What remains
-
-A copy shares a relative's run files above that size, because each clone of a changed clone would otherwise store all of those changes. That relative's rows then stay in the older run file until the copy merges it.
-`TestKnownBugCopySharesLargeRunFilesOfASibling` shows it. Forcing that merge at a deletion would cost the same space, also for clones that were never repaired.
+If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
+which needs a new kind of transfer, and was not built. `TestKnownBugRepairBasesCloneOnItsSibling` shows it.
 
 ### An attempt that was discarded
 
@@ -41,6 +29,14 @@ A model made a copy that starts from another clone end like a replacement, which
 But ten clones of a deleted source of 4 MiB, each with 100 bytes changed in every MiB, took 40.2 MiB on the repaired node instead of 4.1. A disk replacement could so fill the new disk, which is worse than the bug.
 Writing back only when the first clone is deleted would postpone the same cost. The receiver cannot limit it to that clone's own rows, because a difference does not show which of the two has changed.
 
+### An attempt that was undone
+
+Commit `6a903fbe` zeroed, after a deletion and after each start, every byte of a frozen base that all remaining users had replaced by a delta. That needed no space and no new transfer, and passed its tests.
+
+A model that tested it got the deleted clone's rows from a later clone, in 38 of 50 rows. The read cache and the adoption of a relative's files both assume that a frozen file never changes: the cache kept the old block with its old checksum, while the adoption saw the zeros on disk and stored no delta. A commit on such a page then damaged all three replicas.
+
+A count of erasures in the cache's key would close that route. It was undone instead, because the old bug returns no row, and because another lead, a power loss between the write of a block and of its checksum, had not been run. A second attempt should write a new file, so that frozen files stay immutable.
+
 ## Tests
 
-`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`, `TestRegressionDeletedCloneLeavesTheFilesOfItsSibling` and `TestRowsOfADeletedCloneLeaveTheBaseOfItsSiblings`.
+`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`.

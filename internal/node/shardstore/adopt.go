@@ -8,7 +8,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -50,7 +49,6 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 		return err
 	}
 	f := &fork{store: s, source: Key{peer.Names[index], key.Shard}, key: key, stamp: peer.State.MaxWrittenLSN, blockCount: peer.State.BlockCount, transfer: t}
-	f.omitsSmallDeltas = placement.GetDatabaseName(f.source.Name) != placement.GetDatabaseName(key.Name)
 	f.admit = func(shard *shard) error {
 		if !t.isReplaceable(shard) {
 			return fmt.Errorf("%w: %v is no longer empty", wire.StatusOutOfSequence, key)

@@ -1,11 +1,9 @@
 package shardstore_test
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,8 +38,6 @@ type replica struct {
 
 func openReplica(t testing.TB, fileSystem *memdisk.FileSystem, options shardstore.Options) *replica {
 	t.Helper()
-	// A pass folds shards and holds their files, which must not happen at a random step of a slow test.
-	options.ShadowErasureDelay = cmp.Or(options.ShadowErasureDelay, 24*time.Hour)
 	r := &replica{t: t, options: options}
 	r.openStore(fileSystem)
 	t.Cleanup(func() { _ = r.Close() })

@@ -33,8 +33,6 @@ type fork struct {
 	blockCount uint64
 	// transfer identifies the stream.
 	transfer *Transfer
-	// omitsSmallDeltas shares only the frozen files of a source with few deltas, which can be the rows of another database. A transfer then supplies the differences.
-	omitsSmallDeltas bool
 	// admit is called under the shard's locks, before anything changes.
 	admit func(*shard) error
 
@@ -123,21 +121,16 @@ func (f *fork) copyShard() error {
 	return f.copyRuns(destination.countSlots(f.blockCount))
 }
 
-// getMaxCopiedSize returns the bytes of deltas that each fork may store again. The caller holds mutex or writeLock.
-func (h *shard) getMaxCopiedSize() int64 {
-	return min(max(int64(h.extent)*blockSize/copiedShareDivisor, minCopiedSize), maxCopiedSize)
-}
-
 func (s *Store) foldBeforeFork(key Key) error {
 	source := s.findShard(key)
 	if source == nil {
 		return nil
 	}
 	source.mutex.RLock()
-	isSmall := source.pendingSize <= source.getMaxCopiedSize()
+	unfoldedSize, shardSize := source.pendingSize, int64(source.extent)*blockSize
 	source.mutex.RUnlock()
 	// The fork would keep replaced content, which may be that of a deleted database.
-	if source.replacedSerial.Load() == 0 && isSmall {
+	if source.replacedSerial.Load() == 0 && unfoldedSize <= min(max(shardSize/copiedShareDivisor, minCopiedSize), maxCopiedSize) {
 		return nil
 	}
 	source.fileWaiterCount.Add(1)
@@ -156,13 +149,6 @@ func (f *fork) captureSource(source *shard) error {
 	state := &source.header
 	source.reusableRunFile = nil
 	f.sourceState, f.runs, f.captured = state.ShardState, source.runs, header{FileExtent: state.FileExtent, RunFiles: state.RunFiles}
-	if f.omitsSmallDeltas {
-		if f.runs = nil; state.RunFiles[olderLevel].Size+state.RunFiles[newerLevel].Size <= source.getMaxCopiedSize() {
-			f.captured.RunFiles = manifest{}
-		}
-		s.shadowLock.acquire()
-		defer s.shadowLock.release()
-	}
 	if state.Image != nil {
 		f.captured.Image = &image{}
 	}

@@ -54,8 +54,6 @@ type Options struct {
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.
 	ErasureInterval time.Duration
-	// ShadowErasureDelay precedes each pass over the shared files of a family, so that one serves several deletions. The default is 5 s.
-	ShadowErasureDelay time.Duration
 	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
 	// Writers wait at 1.5 to 2 times that size. A larger budget saves block writes and
 	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and
@@ -120,11 +118,8 @@ type Store struct {
 	// runCount counts the runs that were ever added.
 	runCount atomic.Uint64
 	// pauseLock admits one flush of a paced fold at a time, and pauseEnd is the time for the next one.
-	pauseLock ioLock
-	pauseEnd  atomic.Pointer[time.Time]
-	// shadowLock is held to zero the bytes of a frozen file, and to share such a file without the deltas that shadow them.
-	shadowLock         ioLock
-	shadowSignal       chan struct{}
+	pauseLock          ioLock
+	pauseEnd           atomic.Pointer[time.Time]
 	partFlushes        partFlushes
 	foldSignal         chan struct{}
 	urgentSignal       chan struct{}
@@ -142,8 +137,6 @@ type Store struct {
 	shardIndexMutex sync.RWMutex
 	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
 	unverified map[*shard]span
-	// shadowedFamilies has the families that await a pass; see shadowed.go.
-	shadowedFamilies map[Key]bool
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
 	memoryFreed chan struct{}
 }
@@ -194,9 +187,6 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		descriptors:        descriptorCache{shards: make([]*shard, options.OpenFileCount)},
 		shardIndex:         make(map[Key]*shard),
 		pauseLock:          make(ioLock, 1),
-		shadowLock:         make(ioLock, 1),
-		shadowSignal:       make(chan struct{}, 1),
-		shadowedFamilies:   make(map[Key]bool),
 		groups:             make(map[placement.GroupIndex]map[Key]*shard),
 	}
 	s.readCache.configuredSize = options.ReadCacheSize
@@ -221,7 +211,6 @@ func (s *Store) Recover(ctx context.Context) error {
 	s.tasks.Go(func() { s.runFolds(ctx) })
 	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })
-	s.tasks.Go(func() { s.runShadowErasures(ctx) })
 	return nil
 }
 
@@ -234,7 +223,6 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	}
 	o.Seed = cmp.Or(o.Seed, rand.Uint64())
 	o.SegmentSize = cmp.Or(o.SegmentSize, defaultSegmentSize)
-	o.ShadowErasureDelay = cmp.Or(o.ShadowErasureDelay, defaultShadowErasureDelay)
 	o.BulkBlockCount = cmp.Or(o.BulkBlockCount, defaultBulkBlockCount)
 	o.PageBlockCount = min(cmp.Or(o.PageBlockCount, windowSize), windowSize)
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())

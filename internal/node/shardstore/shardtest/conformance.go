@@ -67,7 +67,6 @@ func RunConformance(t *testing.T, implementation Implementation, seed uint64) {
 			r.verifyShard(r.family[0])
 			r.dropShard(r.family[0])
 		}
-		synctest.Wait() // A background task may hold a shared file.
 		names, err := r.fileSystem.ListDirectory(r.DataDirectory)
 		require.NoError(t, err)
 		require.Empty(t, names)
