@@ -143,6 +143,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One lost reply or unreadable object blocked restores and passes](bug-backup-one-fault-blocks-restores.md)
 - [A prune deleted data that restores needed](bug-backup-prune-deletes-needed-data.md)
 - [The repair of a damaged database dropped its snapshots](bug-backup-repair-drops-snapshots.md)
+- [Resent records had late times, and the list showed no gap](bug-backup-resent-records-are-late.md)
 - [A restore omitted snapshots or databases, and succeeded](bug-backup-restore-omits-snapshots.md)
 - [A restore succeeded with an older or a foreign state](bug-backup-restores-wrong-state.md)
 - [A revoked backup service received commits for 9 s](bug-backup-revoked-service.md)

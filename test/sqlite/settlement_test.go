@@ -147,7 +147,7 @@ func (c *settlementCase) checkConnections(t *testing.T, isStored bool) {
 	c.writer.expectOutput(t, "")
 }
 
-// A subtest's 80 settlements have 10 s for all their round trips through this process's proxies, so no other test or subtest runs beside them.
+// A subtest's 80 settlements have 10 s for all their round trips through this process's proxies, so no other test or subtest settles beside them.
 func TestNextTransactionSettlesUnknownOutcome(t *testing.T) {
 	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5")
 	// Each subtest waits 10 s for its commits to fail, so they all run at once, whatever -parallel says.
