@@ -68,6 +68,16 @@ func createEndpoint(directory string) (e endpoint, err error) {
 	return e, err
 }
 
+// hasRunningAgent reports whether a process has the lock. If none has, a concurrent createEndpoint can fail, so callers stop at the first false.
+func hasRunningAgent(directory string) bool {
+	lock, err := os.Open(filepath.Join(directory, lockName))
+	if err != nil {
+		return false
+	}
+	defer func() { _ = lock.Close() }()
+	return errors.Is(unix.Flock(int(lock.Fd()), unix.LOCK_SH|unix.LOCK_NB), unix.EWOULDBLOCK)
+}
+
 func createListener(path string) (*os.File, error) {
 	_ = os.Remove(path) // An earlier agent leaves it. The bind reports any other problem.
 	listener, err := net.ListenUnix("unixpacket", &net.UnixAddr{Name: path})

@@ -19,7 +19,7 @@ import (
 // InheritedFlag is the flag of `picket agent` that sets Options.InheritsEndpoint.
 const InheritedFlag = "inherit-endpoint"
 
-// restartTimeout is how long StartDetached leaves the start to a service manager.
+// restartTimeout is how long StartDetached leaves the start to a service manager, from the end of the previous agent.
 const restartTimeout = 10 * time.Second
 
 // StartDetached returns once an agent listens in options.Directory, and starts one if necessary. Any number of processes may call it at once.
@@ -27,8 +27,12 @@ func StartDetached(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithTimeout(ctx, engineabi.AgentTimeoutSeconds*time.Second)
 	defer cancel()
 	supervisedPath := filepath.Join(options.Directory, supervisedName)
-	for startTime := time.Now(); ; {
-		if _, err := os.Stat(supervisedPath); err != nil || time.Since(startTime) > restartTimeout {
+	var endTime time.Time
+	for {
+		if endTime.IsZero() && !hasRunningAgent(options.Directory) {
+			endTime = time.Now()
+		}
+		if _, err := os.Stat(supervisedPath); err != nil || !endTime.IsZero() && time.Since(endTime) > restartTimeout {
 			if created, err := createEndpoint(options.Directory); err == nil {
 				defer created.closeFiles()
 				return errors.Join(os.RemoveAll(supervisedPath), startProcess(created, options))
