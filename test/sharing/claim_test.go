@@ -3,11 +3,13 @@ package sharing_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -69,4 +71,41 @@ func TestDeliberateReleaseAfterARestartOfTheAgentIsNoLoss(t *testing.T) {
 	waitForFlag(t, "the end of the claim", func() bool { return !hasClaims(t, host) })
 	cluster.StartClient(harness.Driver, "orders?lock_timeout=60s").MustExecute(insertItem(2))
 	worker.ExpectOutput(selectItems, "1,2")
+}
+
+func TestCloseDuringAPartitionKeepsTheClaim(t *testing.T) {
+	t.Parallel()
+	for _, share := range []string{"process", "host"} {
+		t.Run(share, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, "--lease", "2s")
+			host := cluster.NewHost()
+			proxies := startProxies(cluster, host)
+			creator := cluster.StartClient(harness.Driver, "orders")
+			creator.MustExecute("CREATE TABLE item(id)") // The owner's close would wait for a checkpoint of its own writes.
+			creator.MustClose()
+			owner := host.StartClient(harness.Extension, "orders?takeover=1&share="+share)
+			owner.MustExecute(selectItems)
+			for _, proxy := range proxies {
+				proxy.Hold(func(wire.Message) bool { return true })
+			}
+			successor := cluster.StartClient(harness.Driver, "orders?takeover=1&lock_timeout=60s")
+			successor.MustExecute(insertItem(1))
+			_ = owner.Close() // It may report the outage.
+			waitForFlag(t, "the release of the lease", func() bool {
+				return slices.ContainsFunc(proxies, func(proxy *harness.MessageProxy) bool { return slices.ContainsFunc(proxy.ListHeld(), isRelease) })
+			})
+			for _, proxy := range proxies {
+				proxy.Release(t.Context())
+			}
+			_, err := owner.Execute(selectItems)
+			require.Error(t, err, "the open has requested a handover")
+			successor.MustExecute(insertItem(2))
+		})
+	}
+}
+
+func isRelease(message wire.Message) bool {
+	_, matches := message.(*wire.Release)
+	return matches
 }

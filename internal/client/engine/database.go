@@ -155,11 +155,9 @@ func (d *Database) closeVolume() (err error) {
 		if d.openError != nil {
 			return
 		}
-		// After a pause, the close can precede the renewal that would learn of another owner.
-		if d.handover.usesTakeover.Load() && errors.Is(d.GetFailure(), errClosed) && errors.Is(d.volume.CheckLease(), quorum.ErrTakenOver) {
-			d.recordLoss()
+		if d.handover.usesTakeover.Load() && !d.isReader {
+			d.recordOwnershipEnd()
 		}
-		d.updateClaims(ownedClaim, false) // A loss has left a lostClaim.
 		d.volume.CancelDelayedWrites()
 		d.commitMutex.Lock()
 		defer d.commitMutex.Unlock()

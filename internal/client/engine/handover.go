@@ -146,6 +146,24 @@ func (d *Database) recordLoss() {
 	}
 }
 
+// recordOwnershipEnd precedes the close of the volume. Only the close of a usable database with a valid lease is a deliberate release.
+// After any other end another server may own the database, so the claim remains until a later deliberate release.
+func (d *Database) recordOwnershipEnd() {
+	err := d.GetFailure()
+	if errors.Is(err, errClosed) {
+		// After a pause, the close can precede the renewal that would learn of another owner.
+		if err = d.volume.CheckLease(); errors.Is(err, quorum.ErrTakenOver) {
+			d.recordLoss()
+		}
+	}
+	if err == nil {
+		d.updateClaims(ownedClaim, false)
+		processRegistry.unreleasedDatabases.Delete(d.key)
+	} else if !host.IsAgent {
+		processRegistry.unreleasedDatabases.Store(d.key, nil)
+	}
+}
+
 // recordPendingLoss is recordLoss for a handover whose requester may still fail. It keeps the record of an earlier loss.
 func (d *Database) recordPendingLoss() {
 	if d.handover.usesTakeover.Load() {

@@ -43,6 +43,9 @@ type registry struct {
 	// The value is nil, or a Database that has released its lease for a handover and may regain it.
 	// The agent has only the latter; see worker_takeovers.go.
 	lostDatabases sync.Map
+	// unreleasedDatabases is the ownedClaim of a process without an agent. It has the key of each database whose last ownership
+	// with takeover=1 has ended without a deliberate release.
+	unreleasedDatabases sync.Map
 
 	isExiting    atomic.Bool
 	failureCount atomic.Uint64
@@ -234,7 +237,8 @@ func (r *registry) hasLostDatabase(key databaseKey, worker *Worker) bool {
 func (r *registry) hasLostDatabaseLocked(key databaseKey, worker *Worker) bool {
 	if worker == nil {
 		_, isLost := r.lostDatabases.Load(key)
-		return isLost
+		_, isUnreleased := r.unreleasedDatabases.Load(key)
+		return isLost || isUnreleased
 	}
 	if database := r.databases[key]; database != nil && database.isOpened() { // The open joins it, or asks again after its close.
 		return false
