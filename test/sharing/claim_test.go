@@ -11,6 +11,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -108,4 +109,27 @@ func TestCloseDuringAPartitionKeepsTheClaim(t *testing.T) {
 func isRelease(message wire.Message) bool {
 	_, matches := message.(*wire.Release)
 	return matches
+}
+
+// The lock needs only read permission for the parent, so it stands for that of another user.
+func TestKnownBugLockOnTheParentDirectoryDisablesTakeover(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	host := cluster.NewHost()
+	parent, err := os.Open(host.AgentDirectory) // The hosts of other tests share the original parent.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, parent.Close()) })
+	host.AgentDirectory = filepath.Join(parent.Name(), "agent")
+	host.Environment = append(host.Environment, "PICKET_AGENT_DIRECTORY="+host.AgentDirectory)
+	takeDatabase := func(name string) error {
+		cluster.StartClient(harness.Driver, name+"?takeover=1").MustExecute("CREATE TABLE item(id)")
+		_, err := host.StartClient(harness.Extension, name+"?share=host&takeover=1&lock_timeout=0").Execute(selectItems)
+		return err
+	}
+	require.NoError(t, takeDatabase("prices"))
+	require.NoError(t, unix.FcntlFlock(parent.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
+	if err = takeDatabase("orders"); err != nil {
+		require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
+	}
+	knownbug.ExpectFailure(t, "another user's lock on the parent of the agent's directory disables takeover=1", err)
 }
