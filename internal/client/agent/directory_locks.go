@@ -22,6 +22,8 @@ type directoryLocks struct {
 	// probes are the agent's own descriptions, which hold no lock.
 	probes      []*os.File
 	workerFiles []*os.File
+	// processID is that of the worker, or 0 for a process of another PID namespace.
+	processID int32
 }
 
 // openDirectoryLocks returns a value without workerFiles.
@@ -66,6 +68,9 @@ func (l directoryLocks) HasClaim(id string) bool {
 		return err == nil && lockType != unix.F_UNLCK // A file system that fails this call fails SetClaim too.
 	})
 }
+
+// GetProcessID implements engine.ClaimStore.
+func (l directoryLocks) GetProcessID() int32 { return l.processID }
 
 // closeWorkerFiles lets the locks end with the worker. It may be repeated.
 func (l directoryLocks) closeWorkerFiles() { _ = closeFiles(l.workerFiles) }

@@ -61,6 +61,7 @@ func createSession(socket *net.UnixConn, directory string, locks directoryLocks)
 	if err != nil {
 		return nil, err
 	}
+	locks.processID = processID
 	settings, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,8 @@ type ClaimStore interface {
 	SetClaim(id string, isHeld bool) error
 	// HasClaim reports whether any running worker of the server holds id.
 	HasClaim(id string) bool
+	// GetProcessID is equal for stores that share their claims, as the sessions of one process do. Others may be equal too.
+	GetProcessID() int32
 }
 
 type claimKind int
@@ -76,19 +78,21 @@ func (d *Database) removeClaimant(w *Worker, keepsClaim bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	isClaimant := set.workers[w]
-	if delete(set.workers, w); isClaimant && !keepsClaim {
-		w.updateClaim(d.key.name, ownedClaim, false)
-		d.updateClaimsLocked(ownedClaim, true) // Another claimant can be a later session of the same process.
+	if delete(set.workers, w); !isClaimant || keepsClaim {
+		return
+	}
+	w.updateClaim(d.key.name, ownedClaim, false)
+	for other := range set.workers {
+		// Each update takes time linear in the claims of the server, so it is limited to the sessions that may have shared w's claim.
+		if other.claims.GetProcessID() == w.claims.GetProcessID() {
+			other.updateClaim(d.key.name, ownedClaim, true)
+		}
 	}
 }
 
 func (d *Database) updateClaims(kind claimKind, isHeld bool) {
 	d.handover.claimants.mutex.Lock()
 	defer d.handover.claimants.mutex.Unlock()
-	d.updateClaimsLocked(kind, isHeld)
-}
-
-func (d *Database) updateClaimsLocked(kind claimKind, isHeld bool) {
 	for w := range d.handover.claimants.workers {
 		w.updateClaim(d.key.name, kind, isHeld)
 	}
