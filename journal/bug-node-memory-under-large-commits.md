@@ -1,21 +1,22 @@
-# Concurrent large commits took a node beyond its documented memory
+# Concurrent large commits take a node beyond its documented memory (open)
 
 **Found by** a model that tested heavy use by several tenants. 64 processes that each rewrite a database of 5 MB took a node to 855 MiB, for which the manual allows 498 MiB.
 
-**Cause.** Unanswered requests were bounded only per connection, at 32 MiB. A heap profile showed that each running chunk or batch also has an encoded copy, and one in its log's buffer.
+**Cause.** Unanswered requests are bounded only per connection, at 32 MiB. A heap profile showed that each running chunk or batch also has an encoded copy, and one in its log's buffer.
 
-**Fix.** A large request of the bulk class reserves its size before it is read, and keeps it until its reply. From 36 MiB, or 24 MiB of one identity, the server reads no further one. Waiting connections take turns in their order of arrival.
-Commits of small records and renewals are in other classes, and never wait for this memory.
-A log's two buffers now grow only to the 16 MiB that can be pending, not up to twice that, and a large heap gets 96 MiB for its garbage in place of 160 MiB.
+**Partial fix.** A log's two buffers grow only to the 16 MiB that can be pending, not up to twice that, and a large heap gets 96 MiB for its garbage in place of 160 MiB.
+A node with more than 160 MiB of live heap therefore collects up to 1.7 times as often. Neither the latency nor the peak was measured with these changes alone.
 
-**Failed attempts.** The first stopped reading a connection only after its request had been read, beyond 48 MiB. Each connection could still hold one, and the peak was 625 MiB. A refusal in place of the pause could fail commits.
-Ranking bulk frames last let one identity's incomplete frames of another class starve them, which an existing test showed.
+**First attempt.** The server stopped reading a connection after its request had been read, beyond 48 MiB per identity. Each connection could still hold one request, and the peak was 625 MiB.
 
-**Measurements.** One run each of that load for 20 s, on three nodes of a busy machine. The nodes' peaks were 571 to 794 MiB before, with 383 commits, and 431 to 461 MiB with the reservations alone, with 438 commits.
-With four identities, the reservations alone gave up to 541 MiB. Three runs with the smaller buffers gave up to 498 MiB, and three with less garbage too gave 398 to 425 MiB. The load leaves the read cache empty, for which the manual allows 82 MiB of its 498.
+**Second attempt, undone.** A large request of the bulk class reserved its size before it was read, and kept it until its reply. From 36 MiB, or 24 MiB of one identity, the server read no further one.
+With the partial fix, the peaks were 398 to 425 MiB. A model that tested the change found two outages, which are worse than the excess memory:
 
-**Cost.** One identity has at most 24 MiB of large writes in progress on a node, which bounds its rate on a slow disk. A large read waits behind a waiting write of its process, and a chunk can wait behind batches, despite its priority.
-A node with more than 160 MiB of live heap collects up to 1.7 times as often. The effect on latency was not measured.
-Requests of up to 64 KiB are still bounded only per connection.
+| Load | With the bound | Release 0.3.0 | Cause, by reading |
+|---|---|---|---|
+| 40 processes commit 8 MB each, and a disk write takes 75 ms | 21 of 80 commits fail | 0 of 117 | Requests waited in the socket, before the admission queue. They lost their priority, and none was dropped after its caller's timeout |
+| 20 to 28 processes commit 2 MB each over a slow link. Another server with their certificate commits 200 KB | Its commits take up to 6.1 s | 0.07 s | Incomplete frames counted with their whole size, so 12 slow ones took the identity's share |
 
-**Tests.** `TestUnansweredRequestsTakeBoundedMemory` and `TestBufferGrowsOnlyToThePendingLimit`.
+A further attempt needs a bound that keeps the queue's priorities and drops, and that slow senders cannot fill.
+
+**Tests.** `TestUnansweredRequestsTakeBoundedMemory` is expected to fail. `TestBufferGrowsOnlyToThePendingLimit` covers the buffers.

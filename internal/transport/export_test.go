@@ -31,13 +31,3 @@ func IsDelivered(client *Client) bool {
 	}
 	return true
 }
-
-// MaxPeerBulkSize is the bytes of one identity's unanswered bulk requests from which a server reads no further one.
-const MaxPeerBulkSize = maxPeerBulkSize
-
-// CountWaitingFrames returns the number of connections that wait for memory.
-func (s *Server) CountWaitingFrames() int {
-	s.frameBudget.mutex.Lock()
-	defer s.frameBudget.mutex.Unlock()
-	return len(s.frameBudget.waiting)
-}

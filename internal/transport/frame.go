@@ -103,7 +103,7 @@ type payloadAccount interface {
 	reservePayload(size int) bool
 	// chargePayload records the allocation for a small payload that is incomplete.
 	chargePayload(size int)
-	// releasePayload follows either call when the complete payload has been handled.
+	// releasePayload follows either call when the payload is complete.
 	releasePayload()
 }
 
@@ -152,13 +152,9 @@ func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error)
 		}
 		return frame{}, err
 	}
-	r.headerOffset, r.partialPayload = 0, nil
-	return result, nil
-}
-
-// releaseFrame follows the handling of each result of readFrame.
-func (r *frameReader) releaseFrame(handled frame) {
-	if !handled.aliasesScratch && r.account != nil {
+	if !result.aliasesScratch && r.account != nil {
 		r.account.releasePayload()
 	}
+	r.headerOffset, r.partialPayload = 0, nil
+	return result, nil
 }

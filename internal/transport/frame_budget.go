@@ -13,10 +13,6 @@ const (
 	maxReservedSize = 96 << 20
 	// maxPeerReservedSize is the part of maxReservedSize that one identity can take.
 	maxPeerReservedSize = 64 << 20
-	// From maxBulkSize bytes of large ClassBulk requests that are incomplete or unanswered, no further one is read. Their handlers keep
-	// up to two more copies. maxPeerBulkSize is the same for one identity. The other classes never wait for this memory.
-	maxBulkSize     = 36 << 20
-	maxPeerBulkSize = 24 << 20
 	// maxBufferedSize bounds the bytes held for all other incomplete frames: small ones, and those that wait for a reservation.
 	maxBufferedSize = 128 << 20
 	// sessionBufferSize estimates what crypto/tls holds for a connection in the middle of a frame.
@@ -30,30 +26,18 @@ const (
 
 var errFrameEvicted = errors.New("the peer has left a request incomplete, and other requests need its memory")
 
-// frameBudget bounds the memory of a server's incomplete frames, and of its unanswered bulk requests; see journal/access-control.md.
-// A large frame reserves its whole size, and its connection is not read until it can. A small frame never waits.
+// frameBudget bounds the memory of a server's incomplete frames; see journal/access-control.md. A large
+// frame reserves its whole size, and its connection is not read until it can. A small frame never waits.
 type frameBudget struct {
-	mutex          sync.Mutex
-	buffered       *evictionSet[Peer, *serverConnection]
-	reservations   map[*serverConnection]*reservation
-	reserved, bulk peerSizes
-	// waiting is ordered by getRank, and then by arrival.
+	mutex         sync.Mutex
+	buffered      *evictionSet[Peer, *serverConnection]
+	reservations  map[*serverConnection]*reservation
+	reservedSize  int
+	reservedSizes map[Peer]int
+	// waiting is ordered by size, and then by arrival.
 	waiting []*reservation
 	// isCheckScheduled is set while a timer for checkReservations is pending.
 	isCheckScheduled bool
-}
-
-// peerSizes is a number of bytes, in total and by identity.
-type peerSizes struct {
-	total  int
-	byPeer map[Peer]int
-}
-
-func (s *peerSizes) addSize(peer Peer, size int) {
-	s.total += size
-	if s.byPeer[peer] += size; s.byPeer[peer] == 0 {
-		delete(s.byPeer, peer)
-	}
 }
 
 type reservation struct {
@@ -63,23 +47,11 @@ type reservation struct {
 	checkCount, idleCheckCount int
 }
 
-func (r *reservation) isBulk() bool { return r.connection.class == ClassBulk }
-
-// getRank ignores the size of a bulk frame. Overload keeps their budget full, and smaller ones would always pass it.
-// That budget is below maxPeerReservedSize, so bulk frames cannot starve the others.
-func (r *reservation) getRank() int {
-	if r.isBulk() {
-		return 0
-	}
-	return r.size
-}
-
 func newFrameBudget() *frameBudget {
 	return &frameBudget{
-		buffered:     newEvictionSet[Peer, *serverConnection](maxBufferedSize),
-		reservations: map[*serverConnection]*reservation{},
-		reserved:     peerSizes{byPeer: map[Peer]int{}},
-		bulk:         peerSizes{byPeer: map[Peer]int{}},
+		buffered:      newEvictionSet[Peer, *serverConnection](maxBufferedSize),
+		reservations:  map[*serverConnection]*reservation{},
+		reservedSizes: map[Peer]int{},
 	}
 }
 
@@ -105,7 +77,7 @@ func (a *frameAccount) reservePayload(size int) bool {
 	}
 	a.setWaitingLocked(true)
 	if !a.isClosed {
-		index := sort.Search(len(a.waiting), func(index int) bool { return a.waiting[index].getRank() > request.getRank() })
+		index := sort.Search(len(a.waiting), func(index int) bool { return a.waiting[index].size > size })
 		a.waiting = slices.Insert(a.waiting, index, request)
 		a.chargeLocked(len(a.connection.socket.input))
 		a.scheduleCheckLocked()
@@ -137,37 +109,9 @@ func (a *frameAccount) chargeLocked(size int) {
 }
 
 func (a *frameAccount) releasePayload() {
-	a.releaseMemory(func() bool { return a.endReservationLocked(a.connection) })
-}
-
-// retainRequest precedes releasePayload, and returns the bytes that the request of size bytes keeps until releaseRequest.
-func (a *frameAccount) retainRequest(size int) (retainedSize int) {
-	if a.connection.class != ClassBulk || size <= scratchSize {
-		return 0
-	}
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.bulk.addSize(a.connection.peer, size)
-	return size
-}
-
-func (a *frameAccount) releaseRequest(retainedSize int) {
-	if retainedSize > 0 {
-		a.releaseMemory(func() bool {
-			a.bulk.addSize(a.connection.peer, -retainedSize)
-			return true
-		})
-	}
-}
-
-// releaseMemory calls releaseLocked, and if that has freed memory resumes the connections that receive it.
-func (b *frameBudget) releaseMemory(releaseLocked func() bool) {
-	var resumed []*serverConnection
-	b.mutex.Lock()
-	if releaseLocked() {
-		resumed = b.admitWaitingLocked()
-	}
-	b.mutex.Unlock()
+	resumed := a.releaseLocked(a.connection)
+	a.mutex.Unlock()
 	for _, connection := range resumed {
 		connection.flushFrames()
 	}
@@ -184,34 +128,27 @@ func (a *frameAccount) closeAccount() {
 
 func (b *frameBudget) tryReserveLocked(request *reservation) bool {
 	peer := request.connection.peer
-	if b.reserved.total+request.size > maxReservedSize || b.reserved.byPeer[peer]+request.size > maxPeerReservedSize ||
-		request.isBulk() && (b.bulk.total >= maxBulkSize || b.bulk.byPeer[peer] >= maxPeerBulkSize) {
+	if b.reservedSize+request.size > maxReservedSize || b.reservedSizes[peer]+request.size > maxPeerReservedSize {
 		return false
 	}
-	b.addReservedLocked(request, request.size)
+	b.reservedSize += request.size
+	b.reservedSizes[peer] += request.size
 	b.reservations[request.connection] = request
 	return true
 }
 
-func (b *frameBudget) addReservedLocked(r *reservation, size int) {
-	if b.reserved.addSize(r.connection.peer, size); r.isBulk() {
-		b.bulk.addSize(r.connection.peer, size)
-	}
-}
-
-// endReservationLocked reports whether connection had one.
-func (b *frameBudget) endReservationLocked(connection *serverConnection) bool {
+// releaseLocked returns the waiting connections that have received the memory of connection.
+func (b *frameBudget) releaseLocked(connection *serverConnection) (resumed []*serverConnection) {
 	b.buffered.removeConnection(connection)
 	released := b.reservations[connection]
-	if released != nil {
-		delete(b.reservations, connection)
-		b.addReservedLocked(released, -released.size)
+	if released == nil {
+		return nil
 	}
-	return released != nil
-}
-
-// admitWaitingLocked returns the waiting connections that have received memory.
-func (b *frameBudget) admitWaitingLocked() (resumed []*serverConnection) {
+	delete(b.reservations, connection)
+	b.reservedSize -= released.size
+	if b.reservedSizes[connection.peer] -= released.size; b.reservedSizes[connection.peer] == 0 {
+		delete(b.reservedSizes, connection.peer)
+	}
 	remaining := b.waiting[:0]
 	for _, request := range b.waiting {
 		if !b.tryReserveLocked(request) {

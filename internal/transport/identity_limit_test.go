@@ -1,7 +1,7 @@
 package transport_test
 
 import (
-	"crypto/tls"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // The limit applies to the whole process, so the caller is not parallel.
@@ -64,50 +65,31 @@ func TestConnectionsOfOneIdentityLeaveDescriptors(t *testing.T) {
 	}
 }
 
+// docs/operations.md allows 256 MiB for all connections and buffers of a node.
 func TestUnansweredRequestsTakeBoundedMemory(t *testing.T) {
-	t.Parallel()
-	const connectionCount, requestCount, requestSize = 8, 8, 1 << 20
+	const maxHeldMiB, connectionCount, requestCount = 256, 11, 24
 	f := newFixture(t)
 	handler, requests := newHoldingHandler()
-	server, endpoint := f.startServer(handler)
-	tlsConfig, request := f.createTLS(clientPeer), createChunk(requestSize, 1)
-	var results []<-chan error
-	startRequest := func(client *transport.Client, class transport.TrafficClass) {
-		results = append(results, startCall(client, endpoint, class, request))
-	}
-	createClient := func(tlsConfig *tls.Config) *transport.Client {
+	_, endpoint := f.startServer(handler)
+	tlsConfig, request := f.createTLS(clientPeer), createChunk(1<<20, 1)
+	heldMiB := 0
+	for range connectionCount {
 		client := f.createClientWithTLS(tlsConfig)
 		client.SetCallTimeout(time.Hour)
-		return client
-	}
-	// The server reads the first requests before the others wait, so no reservation can time out.
-	var held []heldRequest
-	for client := createClient(tlsConfig); len(held) < transport.MaxPeerBulkSize/requestSize; {
-		startRequest(client, transport.ClassBulk)
-		held = append(held, receiveValue(t, requests))
-	}
-	for range connectionCount {
-		client := createClient(tlsConfig)
 		for range requestCount {
-			startRequest(client, transport.ClassBulk)
+			select {
+			case err := <-startCall(client, endpoint, transport.ClassBulk, request):
+				require.Error(t, err, "the handler answers no request")
+			case <-requests:
+				heldMiB++
+			case <-time.After(testTimeout):
+				t.Fatalf("the server neither handles nor refuses a request after %d MiB", heldMiB)
+			}
 		}
 	}
-	waitUntil(t, "each further connection waits or is read", func() bool { return server.CountWaitingFrames() == connectionCount || len(requests) > 0 })
-	require.Empty(t, requests, "requests beyond the identity's share")
-
-	startRequest(createClient(tlsConfig), transport.ClassCommit)
-	receiveValue(t, requests).sendEcho()
-	startRequest(createClient(f.createTLS(transport.Peer{Role: transport.RoleClient, Name: "other"})), transport.ClassBulk)
-	receiveValue(t, requests).sendEcho()
-	require.Equal(t, connectionCount, server.CountWaitingFrames(), "another class and another identity have passed")
-
-	for _, request := range held {
-		request.sendEcho()
+	var violation error
+	if heldMiB > maxHeldMiB {
+		violation = fmt.Errorf("the handler holds %d MiB of one identity's requests, expected at most %d", heldMiB, maxHeldMiB)
 	}
-	for range connectionCount * requestCount {
-		receiveValue(t, requests).sendEcho()
-	}
-	for _, result := range results {
-		require.NoError(t, receiveValue(t, result))
-	}
+	knownbug.ExpectFailure(t, "unanswered requests are bounded only per connection", violation)
 }

@@ -51,7 +51,6 @@ func (c *serverConnection) handleFrame(received frame) error {
 		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, c.explainMalformed("server", err)))
 		return nil
 	}
-	call.retainedSize = c.account.retainRequest(len(received.payload))
 	c.activeCount.Add(1)
 	c.activeSize.Add(call.size)
 	body := call.request.Body
@@ -101,8 +100,6 @@ type serverCall struct {
 	connection *serverConnection
 	requestID  uint64
 	size       int64
-	// retainedSize is the result of frameAccount.retainRequest.
-	retainedSize int
 	// request is the target of decoding, which would otherwise be a second allocation.
 	request wire.Request
 }
@@ -112,7 +109,6 @@ func (c *serverCall) QueueReply(reply *wire.Reply) {
 	c.connection.queueReply(c.requestID, reply)
 	c.connection.activeSize.Add(-c.size)
 	c.connection.activeCount.Add(-1)
-	c.connection.account.releaseRequest(c.retainedSize)
 }
 
 // GetTrafficClass implements Responder.

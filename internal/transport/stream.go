@@ -254,7 +254,6 @@ func (s *stream) readFrames(ciphertext, scratch []byte) (frameCount int32) {
 		case err == nil:
 			frameCount++
 			err = s.receiveFrame(next)
-			s.reader.releaseFrame(next)
 		case errors.Is(err, errWouldBlock) && !hasReceived:
 			hasReceived = true
 			if err = s.socket.receiveInput(ciphertext); err == nil {
