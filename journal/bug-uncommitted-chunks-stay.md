@@ -13,6 +13,6 @@
 A barrier that a returning owner adopts as its own would avoid the cost below. It was not built: readers, snapshots, the agent and the backup all take a foreign barrier for another owner.
 
 **Cost.** One record and one checkpoint after such a rollback, and 8 bytes for each entry of a list of locks. The nodes cannot tell a killed owner from one that is paused, cut off, or idle after a failed commit.
-The reclaimer's open ends such an owner's connections, as any open does. So it waits for an hour, unless a disk has less than an eighth free. An open with `lock_timeout=0` can meet the reclaimer's lease.
+The reclaimer's open ends such an owner's connections, as any open does. So it waits for an hour, unless a disk with the chunks is nearly full. It does not open a database [while a member is down](bug-reclaimer-opens-too-early.md). An open with `lock_timeout=0` can meet the reclaimer's lease.
 
 **Tests.** `TestRollbackFreesItsChunks`, `TestReclaimerFreesChunksOfKilledOwner`, and the other tests of their file for chunks that must stay. `TestKnownBugReclaimerEndsSessionOfDisconnectedOwner` shows the cost.

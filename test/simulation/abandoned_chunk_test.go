@@ -122,7 +122,7 @@ func TestReclaimerFreesChunksOfKilledOwner(t *testing.T) {
 				owner, _ := s.startLargeTransaction()
 				owner.client.killProcess()
 				if isSpaceLow {
-					s.leaveLittleSpace()
+					s.leaveFreeSpace(2)
 					s.runReclaimer(1)
 				} else {
 					s.runReclaimer(lapsedOwnerPassCount)
@@ -134,10 +134,14 @@ func TestReclaimerFreesChunksOfKilledOwner(t *testing.T) {
 	}
 }
 
-func (s *scenario) leaveLittleSpace() {
-	s.getMember('A').changeDisk(func(fileSystem *memdisk.FileSystem) {
-		fileSystem.SetCapacity(fileSystem.GetUsedBytes() * 11 / 10)
-	})
+// leaveFreeSpace repeats the change of A's capacity, because its logs return their spare space after the first.
+func (s *scenario) leaveFreeSpace(percent uint64) {
+	for range 3 {
+		s.getMember('A').changeDisk(func(fileSystem *memdisk.FileSystem) {
+			fileSystem.SetCapacity(fileSystem.GetUsedBytes() * 100 / (100 - percent))
+		})
+		time.Sleep(2 * s.Lease)
+	}
 }
 
 // Only C, D and E have the record, and no checkpoint follows it.
@@ -169,6 +173,10 @@ func TestReclaimerSparesTransactionOfLiveOwner(t *testing.T) {
 func (s *scenario) commitAfterOutage(passCount int) error {
 	s.createStripes()
 	owner, running := s.startLargeTransaction()
+	return s.commitAfterPasses(owner, running, passCount)
+}
+
+func (s *scenario) commitAfterPasses(owner *session, running *transaction, passCount int) error {
 	unblock := s.blockMessages(selector{client: owner.client.name, types: []wire.Message{&wire.Renew{}}})
 	s.runReclaimer(passCount)
 	unblock()
@@ -181,6 +189,32 @@ func (s *scenario) commitAfterOutage(passCount int) error {
 
 func TestReclaimerWaitsForDisconnectedOwner(t *testing.T) {
 	runScenario(t, func(s *scenario) { s.requireSuccess("commit", s.commitAfterOutage(lapsedOwnerPassCount-1)) })
+}
+
+func TestReclaimerWaitsForDisconnectedOwnerUnlessDiskIsNearlyFull(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner, running := s.startLargeTransaction()
+		s.leaveFreeSpace(9)
+		s.requireSuccess("commit", s.commitAfterPasses(owner, running, 1))
+	})
+}
+
+// After a restore of the other servers, the absent member may have the only commit at the LSN of the chunks.
+func TestReclaimerWaitsForAbsentMember(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		owner, _ := s.startLargeTransaction()
+		owner.client.killProcess()
+		s.leaveFreeSpace(2)
+		unblock := s.blockMessages(selectTypes("E", &wire.GetNodeReport{}))
+		size := s.sumChunkBytes()
+		s.runReclaimer(1)
+		unblock()
+		s.requireEqual("the chunks stay while E does not answer", s.sumChunkBytes() >= size, true)
+		s.runReclaimer(1)
+		s.requireEqual("bytes of chunks", s.sumChunkBytes(), uint64(0))
+	})
 }
 
 func TestKnownBugReclaimerEndsSessionOfDisconnectedOwner(t *testing.T) {

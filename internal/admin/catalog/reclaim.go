@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
@@ -27,8 +28,6 @@ const (
 	defaultPassCount = 2
 	// lapsedOwnerPassCount gives one hour. The open ends the connections of an owner that is only paused or disconnected.
 	lapsedOwnerPassCount = 31
-	// With less than lowSpaceFraction of a disk available, other databases need the space of chunks at once.
-	lowSpaceFraction = 1.0 / 8
 )
 
 // Reclaimer frees the space that killed imports, deletes and transactions have left. The zero value needs a Logger.
@@ -88,10 +87,10 @@ func (r *Reclaimer) FreeSpace(ctx context.Context, databases *Catalog) error {
 	if err != nil {
 		return err
 	}
-	previousSightings, isSpaceLow := r.sightings, sync.OnceValue(func() bool { return databases.client.HasDiskBelow(ctx, lowSpaceFraction) })
+	previousSightings, getNodes := r.sightings, sync.OnceValue(func() nodeStates { return databases.fetchNodeStates(ctx) })
 	r.sightings = map[string]sighting{}
 	for _, state := range states {
-		requiredCount := countRequiredPasses(state, isSpaceLow)
+		requiredCount := countRequiredPasses(state, getNodes)
 		if requiredCount == 0 {
 			continue
 		}
@@ -111,8 +110,8 @@ func (r *Reclaimer) FreeSpace(ctx context.Context, databases *Catalog) error {
 	return err
 }
 
-// countRequiredPasses returns how many passes must find state before it is freed, or 0 if it has an owner or nothing to free.
-func countRequiredPasses(state wire.LockState, isSpaceLow func() bool) int {
+// countRequiredPasses returns how many passes must find state before it is freed, or 0 if it must not be opened or has nothing to free.
+func countRequiredPasses(state wire.LockState, getNodes func() nodeStates) int {
 	// The barrier of an open does not reach a later chunk.
 	hasChunks := state.Checkpoint.LSN < state.ChunkLSN && state.ChunkLSN <= state.Last.LSN+1
 	switch {
@@ -120,13 +119,56 @@ func countRequiredPasses(state wire.LockState, isSpaceLow func() bool) int {
 		return defaultPassCount
 	case !hasChunks || state.RemainingLease > 0:
 		return 0
-	case isSpaceLow():
+	case !getNodes().areMembersVoting(state):
+		// After a restore of the other servers, that member may have the only commit at the LSN that the barrier would take.
+		return 0
+	case getNodes().isLogDiskFull(state):
 		return 1
 	case state.Lock.IsReleased:
 		return defaultPassCount
 	default:
 		return lapsedOwnerPassCount
 	}
+}
+
+// nodeStates is a map with the reports of its nodes.
+type nodeStates struct {
+	clusterMap *placement.Map
+	reports    status.Reports
+}
+
+func (c *Catalog) fetchNodeStates(ctx context.Context) nodeStates {
+	clusterMap, reports := c.client.FetchNodeReports(ctx)
+	nodes := nodeStates{clusterMap, status.Reports{}}
+	for _, report := range reports {
+		nodes.reports.AddReport(report)
+	}
+	return nodes
+}
+
+func (n nodeStates) getGroup(name string, logGroup placement.LogGroup) *placement.Group {
+	return n.clusterMap.Groups[n.clusterMap.Layout.ResolveLogGroup(name, logGroup)]
+}
+
+// areMembersVoting reports whether all members of the groups with the lock and the log of state have answered, and vote.
+func (n nodeStates) areMembersVoting(state wire.LockState) bool {
+	for _, logGroup := range []placement.LogGroup{placement.HomeGroup, state.Last.Next} {
+		group := n.getGroup(state.Name, logGroup)
+		for _, member := range group.Members {
+			if !n.reports.GetProgress(n.clusterMap, group, member).IsVoting {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// isLogDiskFull reports whether a member of the group with the log of state, which stores its chunks, has a nearly full disk.
+func (n nodeStates) isLogDiskFull(state wire.LockState) bool {
+	return slices.ContainsFunc(n.getGroup(state.Name, state.Last.Next).Members, func(member placement.Member) bool {
+		report, hasReport := n.reports[member.Node]
+		return hasReport && report.IsDiskFull()
+	})
 }
 
 // isInterrupted reports whether an incomplete import or delete has no live owner.
