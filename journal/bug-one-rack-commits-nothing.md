@@ -19,7 +19,7 @@ Batches, hints, the nodes' trims and the audit keep the stricter rule. So do zon
 
 ## Cost
 
-While the other racks are silent, commits are in one rack although the map shows those as up. The simulation's check of the copies now accepts that for the log, and only on three members.
+While the other racks are silent, commits are in one rack although the map shows those as up. The simulation's check of the copies now accepts that for the log, and only on a majority of the members. A cluster with three active nodes can so commit on two in one rack; a check that required three failed on seed 830.
 Groups with at most two members in each rack are unaffected.
 
 ## Tests
