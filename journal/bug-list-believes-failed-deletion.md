@@ -26,3 +26,7 @@ The size and the LSN in a list can still be those of a commit with an unknown ou
 ## Test
 
 `TestCommandsAgreeWithNextOpenOnDeletionOfMinority`.
+
+## A dead opener failed the whole list
+
+A model that tested the fix killed a `db delete`, and then an opener of that name during its takeover. Nobody can decide the last record until that opener's lease has ended, which is no sooner than a read's timeout, so `db list` and `backup create` failed for all databases. The read now continues for one lease. `TestListWaitsForTheLeaseOfADeadOpener` failed without that. Such a name still delays a list with another prefix for that long.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -57,4 +58,32 @@ func TestCommandsAgreeWithNextOpenOnDeletionOfMinority(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The opener has raised the epoch, and dies before it has decided the deletion. Its lease outlasts an operation's timeout.
+func TestListWaitsForTheLeaseOfADeadOpener(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Lease = 15 * time.Second }, func(s *scenario) {
+		deleter, opener, databases := s.startOperator(), s.startOperator(), s.startOperator()
+		defer deleter.Close()
+		defer opener.Close()
+		defer databases.Close()
+		s.commitAsNewOwner(deleter, "a")
+		owner := s.requireOpen(deleter, survivorDatabaseName)
+		defer s.blockCheckpoints()()
+		_ = owner.Delete(s.ctx) // It stores its record, but no checkpoint.
+		deleter.client.Close()
+		_ = owner.Close(s.ctx) // Its client has ended.
+		unblock := s.blockMessages(selectTypes(memberLetters, &wire.Append{}, &wire.Release{}, &wire.ReadLog{}))
+		time.Sleep(s.Lease + time.Second)
+		ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+		defer cancel()
+		_, err := opener.volumes.Open(ctx, survivorDatabaseName, quorum.OpenOptions{})
+		s.requireEqual("the open has failed", err != nil, true)
+		opener.client.Close()
+		unblock()
+
+		states, err := databases.ListLockStates(s.ctx)
+		s.requireSuccess("list", err)
+		s.requireEqual("the database exists", new(wire.LockList{Locks: states}).FindState(survivorDatabaseName).Last.Exists, false)
+	})
 }

@@ -18,7 +18,8 @@ import (
 var (
 	// ErrAbandonedTakeover reports a last record that only a new epoch can decide, while nobody has the lease.
 	ErrAbandonedTakeover = errors.New("a takeover has ended before it decided the last record")
-	errRunningTakeover   = errors.New("a takeover has not decided the last record yet")
+	// ErrRunningTakeover is ErrAbandonedTakeover while the new epoch has the lease, also if its owner is dead.
+	ErrRunningTakeover = errors.New("a takeover has not decided the last record yet")
 )
 
 // decideLastRecord reports whether last is committed. If not, it was not acknowledged before the call, or changes no content.
@@ -44,7 +45,7 @@ func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collec
 		request.Source = votes.Successes[0].Node
 		votes = r.sendConfirmation(view, address, request)
 	}
-	err := errRunningTakeover
+	err := ErrRunningTakeover
 	if isCurrent {
 		err = votes.AwaitSuccesses(ctx, majority)
 	}

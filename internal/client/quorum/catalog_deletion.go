@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
+	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -26,10 +29,26 @@ func (c *Client) DecideExistence(ctx context.Context, states []wire.LockState) e
 	readers.SetLimit(listConcurrency)
 	for index := range states {
 		if state := &states[index]; hasUndecidedExistence(state) {
-			readers.Go(func() error { return c.decideLastPosition(ctx, state) })
+			readers.Go(func() error { return c.awaitLastPosition(ctx, state) })
 		}
 	}
 	return readers.Wait()
+}
+
+// awaitLastPosition is decideLastPosition that outlasts the lease of an opener that has died during its takeover.
+func (c *Client) awaitLastPosition(ctx context.Context, state *wire.LockState) error {
+	leaseEnd := time.Now().Add(c.cluster.GetView().LeaseDuration)
+	for {
+		isLastAttempt := time.Now().After(leaseEnd)
+		err := c.decideLastPosition(ctx, state)
+		isUndecided := errors.Is(err, logreader.ErrRunningTakeover) || errors.Is(err, logreader.ErrAbandonedTakeover)
+		if !isUndecided || isLastAttempt {
+			return err
+		}
+		if err := clock.Sleep(ctx, timing.MaxRetryDelay); err != nil {
+			return err
+		}
+	}
 }
 
 func (c *Client) decideLastPosition(ctx context.Context, state *wire.LockState) error {
