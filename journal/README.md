@@ -168,10 +168,12 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [`db check` listed nothing for a block that every replica had lost](bug-check-omits-bad-blocks.md)
 - [Chosen rows hid a lost write](bug-chosen-rows-hide-damage.md)
 - [Reads after a large commit exceeded the memory budget](bug-chunk-reads-exceed-memory.md)
+- [Claims delayed a worker's exit by up to 10 s](bug-claims-delay-worker-exit.md)
 - [A forged batch could expose a relative's blocks to a clone](bug-clone-reads-blocks-of-relative.md)
 - [A snapshot or clone beside a stopped replica had two copies](bug-clone-with-two-copies.md)
 - [A lost disk hides the commit of a cloned owner](bug-cloned-owner-and-lost-disk.md)
 - [Both copies of a cloned owner got success for an equal commit](bug-clones-commit-equal-change.md)
+- [A server that was cut off took its database back](bug-close-during-partition-ends-claim.md)
 - [A host that closed its descriptors after the load hung](bug-closed-descriptors-after-load.md)
 - [The first open hung without stdin, stdout or stderr](bug-closed-standard-stream-hangs.md)
 - [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
@@ -204,6 +206,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Without -bail, .sha3sum printed a wrong hash](bug-dot-command-prints-wrong-output.md)
 - [A drain alternated between two nearly full nodes](bug-drain-alternates-between-full-nodes.md)
 - [An unfinished drain disabled the search for lost commits](bug-drain-disables-loss-search.md)
+- [A drain fails short transactions that overlap in one thread](bug-drain-fails-overlapping-transactions.md)
 - [The agent's drain failed a transaction that waited for another thread](bug-drain-fails-waiting-transaction.md)
 - [Repeated drains failed opens with "context canceled"](bug-drains-cancel-opens.md)
 - [The Go driver kept a lease after its last Close, and decoded URIs unlike SQLite](bug-driver-close-and-uri.md)
@@ -229,6 +232,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [sqlite_dbpage and the backup API showed a commit that failed](bug-first-page-shows-pending-commit.md)
 - [A node accepted another cluster's data directory](bug-foreign-data-directory.md)
 - [Every certificate listed the prefixes of other tenants](bug-foreign-limit-prefixes.md)
+- [Another local user can disable `takeover=1`](bug-foreign-lock-disables-takeover.md)
 - [A forked child cannot open a database under an address space limit](bug-forked-child-exceeds-address-limit.md)
 - [A reader that had lost its pin was told that the database is corrupt](bug-freed-chunk-called-corrupt.md)
 - [Full disks had no way out](bug-full-disks-have-no-way-out.md)
@@ -263,6 +267,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [`db list` and `db info` believed a deletion that had failed](bug-list-believes-failed-deletion.md)
 - [The race detector failed a test of the lock queue now and then](bug-lock-race-report.md)
 - [The conversion of `locking_mode=EXCLUSIVE` failed or changed other databases](bug-locking-mode-conversion-fails.md)
+- [A long drain let a worker displace the supervised agent](bug-long-drain-displaces-service.md)
 - [The test of a killed import failed now and then](bug-lost-import-under-healthy.md)
 - [The verification missed lost blocks of a clone](bug-merged-damage-escapes-verification.md)
 - [One node without its zone ended the zones of the cluster](bug-missing-label-ends-zones.md)
@@ -271,7 +276,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A monitor that lost power just after it had caught up kept its old store](bug-monitor-skips-received-snapshot.md)
 - [In WAL mode, a new connection waited for a whole commit](bug-new-reader-waits-for-sole-writer.md)
 - [Three forms of `node:sqlite` still reported success for a failed commit](bug-node-closes-hide-failed-commits.md)
-- [Concurrent large commits took a node beyond its documented memory](bug-node-memory-under-large-commits.md)
+- [Concurrent large commits take a node beyond its documented memory (open)](bug-node-memory-under-large-commits.md)
 - [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
 - [Three members in one rack committed nothing](bug-one-rack-commits-nothing.md)
 - [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
@@ -308,6 +313,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [After an outage, an owner had no `owner_address`](bug-reader-takes-lease-without-address.md)
 - [An idle reader with `immutable=1` or `nolock=1` kept its pins](bug-reader-without-locks-keeps-pins.md)
 - [Readers and exports failed at limits that no document had](bug-readers-fail-at-hidden-limits.md)
+- [The reclaimer ended a paused owner's connections in a healthy cluster](bug-reclaimer-opens-too-early.md)
 - [Two recovery commands failed when they were needed](bug-recovery-commands-fail.md)
 - [Recovery commands and the status reported what had not happened](bug-recovery-commands-misreport.md)
 - [A refused delete had deleted a database with a broken log](bug-refused-delete-of-broken-log.md)
