@@ -240,6 +240,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The Go driver continued a failed transaction](bug-go-driver-continues-failed-transaction.md)
 - [The Go driver's `QueryRow` reported success for a failed commit](bug-go-query-hides-failed-commit.md)
 - [A group commit starved a writer, and delayed a new reader](bug-group-commit-delays-other-connections.md)
+- [A test of group commit read before its commit was pending](bug-group-commit-test-starts-early.md)
 - [An open that was handed over named an outage as its cause](bug-handover-during-open-names-outage.md)
 - [A handover failed a transaction that had already read](bug-handover-misses-starting-transaction.md)
 - [The status was healthy with a monitor outside the quorum](bug-healthy-with-isolated-monitor.md)

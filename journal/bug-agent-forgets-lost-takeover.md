@@ -8,3 +8,5 @@ The first fix gave each session a file in the agent's directory, with a line for
 Keeping the names in the worker's memory would not suffice: an idle worker has no session with the new agent, so another worker could take the database back.
 
 `TestLostTakeoverLastsAsLongAsItsWorker` and `TestTakeoverIgnoresALossAfterTheEndOfItsWorkers` show it.
+
+The fix's cost is that of those claims.

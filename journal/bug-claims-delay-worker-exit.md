@@ -19,3 +19,5 @@ Each first open of a database still searches all locks. With 8 workers and 3,000
 ## Test
 
 `TestEndOfASessionUpdatesOnlyTheClaimOfItsProcess` counts the updates, and failed before.
+
+The fix has no known cost.

@@ -22,3 +22,5 @@ A new connection reads page 1 before it opens the WAL, and so without a snapshot
 SQLite takes only the format from that read, which no pending commit changes, and reads the page again after the open. So a header of WAL mode needs no wait (`precedesWALOpen`).
 
 `TestNewReaderDoesNotWaitForPendingCommit` fails without the fix.
+
+The fix's cost is the wait of 10 ms and the new `SQLITE_BUSY` above. Throughput was not measured.

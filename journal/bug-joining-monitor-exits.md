@@ -13,3 +13,5 @@ That error, and a failure to fetch the list, leave the directory without data. T
 ## Tests
 
 `TestNewMonitorJoinsAfterUnequalMemberLists` was expected to fail. `TestJoiningMonitorRepeatsItsAdmission` has a leader whose peers do not answer.
+
+The fix has no known cost.

@@ -14,3 +14,5 @@ If either setter fails and its transaction is still open, the wrapper restores t
 ## Test
 
 `check_blocked_mode_change` in `TestRecipesStoreOnlyReportedCommits` fails without the fix.
+
+The fix has no known cost.

@@ -20,6 +20,8 @@ import (
 type MessageProxy struct {
 	network  transport.Network
 	endpoint transport.Endpoint
+	// forwardedRecords has the recordID of each record that any proxy of the same client has forwarded.
+	forwardedRecords *sync.Map
 
 	mutex          sync.Mutex
 	shouldHold     func(wire.Message) bool
@@ -27,6 +29,11 @@ type MessageProxy struct {
 	rewriteRequest func(wire.Message)
 	getRefusal     func(wire.Message) error
 	getObserver    func(wire.Message) func(*wire.Reply)
+}
+
+type recordID struct {
+	name     string
+	position wire.Position
 }
 
 type heldRequest struct {
@@ -44,11 +51,11 @@ type Outcome struct {
 // StartMessageProxies is StartProxies with a MessageProxy for each node.
 func (c *Cluster) StartMessageProxies() (proxies []*MessageProxy, configPath string) {
 	c.t.Helper()
-	network := c.ConnectNetwork(c.ClientConfigPath)
+	network, forwardedRecords := c.ConnectNetwork(c.ClientConfigPath), &sync.Map{}
 	configPath = c.overrideNodeAddresses(func(node *config.Node) string {
 		tlsConfig, err := node.LoadTLS()
 		require.NoError(c.t, err)
-		proxy := &MessageProxy{network: network, endpoint: getEndpoint(node)}
+		proxy := &MessageProxy{network: network, endpoint: getEndpoint(node), forwardedRecords: forwardedRecords}
 		proxies = append(proxies, proxy)
 		server, listener := transport.NewServer(tlsConfig, proxy, nil), listenOnLoopback(c.t)
 		go func() { _ = server.Serve(listener) }() // Serve ends with the test.
@@ -115,6 +122,17 @@ func (p *MessageProxy) ListHeld() []wire.Message {
 	return requests
 }
 
+// HoldsNewRequest reports whether the proxy holds a request other than a late copy of records that a proxy has forwarded.
+func (p *MessageProxy) HoldsNewRequest() bool {
+	return slices.ContainsFunc(p.ListHeld(), func(message wire.Message) bool {
+		request, isAppend := message.(*wire.Append)
+		return !isAppend || slices.ContainsFunc(request.Records, func(held wire.GuardedRecord) bool {
+			_, isForwarded := p.forwardedRecords.Load(recordID{held.Name, held.Record.Position})
+			return !isForwarded
+		})
+	})
+}
+
 // WaitUntilHeld waits until the proxy holds a request for which matches returns true.
 func (p *MessageProxy) WaitUntilHeld(t testing.TB, matches func(wire.Message) bool) {
 	t.Helper()
@@ -152,6 +170,11 @@ func (p *MessageProxy) HandleRequest(_ *transport.Peer, request wire.Message, re
 	}
 	if p.tryHold(request, responder) {
 		return
+	}
+	if forwarded, isAppend := request.(*wire.Append); isAppend {
+		for _, record := range forwarded.Records {
+			p.forwardedRecords.Store(recordID{record.Name, record.Record.Position}, true)
+		}
 	}
 	observeReply := p.findObserver(request)
 	p.network.Send(p.endpoint, selectClass(request), request, transport.CompletionFunc(func(reply *wire.Reply, err error) {

@@ -52,7 +52,7 @@ func waitForFlag(t *testing.T, description string, isSet func() bool) {
 func waitForHeldRequest(t *testing.T, proxies []*harness.MessageProxy) {
 	t.Helper()
 	waitForFlag(t, "a held request", func() bool {
-		return slices.ContainsFunc(proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 })
+		return slices.ContainsFunc(proxies, (*harness.MessageProxy).HoldsNewRequest)
 	})
 }
 

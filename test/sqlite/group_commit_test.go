@@ -92,7 +92,7 @@ func (g *pendingGroups) holdRecords() {
 
 func (g *pendingGroups) waitForHeldRecord() {
 	harness.WaitUntil(g.t, harness.DefaultTimeout, func() error {
-		if !slices.ContainsFunc(g.proxies, func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 }) {
+		if !slices.ContainsFunc(g.proxies, (*harness.MessageProxy).HoldsNewRequest) {
 			return fmt.Errorf("no proxy holds a record of %s", g.database)
 		}
 		return nil
