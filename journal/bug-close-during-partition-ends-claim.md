@@ -18,3 +18,7 @@ After a close during an outage, or of a failed database, `takeover=1` has no eff
 ## Test
 
 Both cases of `TestCloseDuringAPartitionKeepsTheClaim` failed before.
+
+## A later close ends the claim
+
+A model that tested the fix let the old server open and close the database after the partition, while the new one had no connection. That close ends the claim, and the old server's next open takes the database back. The first of those opens would have to turn the claim into a loss if another server has owned the database meanwhile. That was not tried.

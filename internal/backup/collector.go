@@ -197,7 +197,8 @@ func removeClockSteps(now, startTime time.Time) time.Time {
 // monotonicNow is now on the clock of the replies, from which the client has derived request.MaxServiceTime.
 func convertTimes(request *wire.ForwardRecords, now, monotonicNow time.Time) {
 	minTime, sendTime := now.Add(-maxRecordAge).UnixMicro(), now.UnixMicro()
-	if request.MaxServiceTime >= monotonicNow.Add(-maxRecordAge).UnixMicro() {
+	isRequestTooOld := request.MaxServiceTime != 0 && request.MaxServiceTime < monotonicNow.Add(-maxRecordAge).UnixMicro()
+	if request.MaxServiceTime != 0 && !isRequestTooOld {
 		sendTime -= max(monotonicNow.UnixMicro()-request.MaxServiceTime, 0)
 	}
 	for _, log := range request.Logs {
@@ -205,7 +206,7 @@ func convertTimes(request *wire.ForwardRecords, now, monotonicNow time.Time) {
 		isTooOld := slices.ContainsFunc(log.Records, func(record wire.TimedRecord) bool { return request.SendTime-record.Time > sendTime-minTime })
 		for index := range log.Records {
 			record := &log.Records[index]
-			record.IsLate = record.IsLate || isTooOld
+			record.IsLate = record.IsLate || isTooOld || isRequestTooOld
 			record.Time = sendTime - min(max(request.SendTime-record.Time, 0), sendTime-minTime)
 		}
 	}

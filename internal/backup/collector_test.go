@@ -234,3 +234,14 @@ func TestRecordsBeyondTheMaxAgeAreLate(t *testing.T) {
 		require.Equal(t, isLate, request.Logs[0].Records[0].IsLate, "age %v", age)
 	}
 }
+
+// The request has waited in the socket of a paused service.
+func TestRecordsOfARequestBeyondTheMaxAgeAreLate(t *testing.T) {
+	t.Parallel()
+	for delay, isLate := range map[time.Duration]bool{maxRecordAge - time.Second: false, maxRecordAge + time.Second: true} {
+		request, now := buildRequest(testName, 1), time.Now()
+		request.SendTime, request.MaxServiceTime = request.Logs[0].Records[0].Time, now.Add(-delay).UnixMicro()
+		convertTimes(request, now, now)
+		require.Equal(t, isLate, request.Logs[0].Records[0].IsLate, "delay %v", delay)
+	}
+}
