@@ -7,31 +7,78 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-// The last sleep of SQLite's busy handler lasts from 228 to 328 ms. The write lock becomes free during it, and a reader
-// then blocks the commit. No event marks that sleep, so the test repeats a round in which the scheduler has missed it.
-func TestKnownBugBusyErrorPrecedesTimeout(t *testing.T) {
-	t.Parallel()
-	const busyTimeout, lockDuration, maxRoundCount = 328 * time.Millisecond, 260 * time.Millisecond, 100
+// The last sleep of SQLite's busy handler lasts from 228 to 328 ms. No event marks it, so a scheduler that misses it
+// makes a round pass without a check of the early grant.
+const (
+	lastSleepEnd      = 328 * time.Millisecond
+	earlyGrantTime    = 260 * time.Millisecond
+	timeoutRoundCount = 3
+)
+
+// startBusyCall returns a function that waits for statement, and fails the test after an early SQLITE_BUSY.
+func startBusyCall(t *testing.T, waiter executor, statement string) (waitForResult func() error) {
+	t.Helper()
+	var duration time.Duration
+	call := executor(func(statements ...string) (string, error) {
+		defer func(startTime time.Time) { duration = time.Since(startTime) }(time.Now())
+		return waiter(statements...)
+	}).startCall(statement)
+	return func() error {
+		_, err := call.waitForResult()
+		if err != nil {
+			require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
+			require.GreaterOrEqual(t, duration, lastSleepEnd)
+		}
+		return err
+	}
+}
+
+func openBusyConnections(t *testing.T) (connections [3]executor) {
+	t.Helper()
 	configPath := startCluster(t).ClientConfigPath
-	waiter, writer, reader := newDriverExecutor(t, configPath, "orders"), newDriverExecutor(t, configPath, "orders"), newDriverExecutor(t, configPath, "orders")
-	waiter.expectOutput(t, "", "PRAGMA journal_mode=DELETE", fmt.Sprint("PRAGMA busy_timeout=", busyTimeout.Milliseconds()), createItems)
+	for index := range connections {
+		connections[index] = newDriverExecutor(t, configPath, "orders")
+	}
+	connections[0].expectOutput(t, "", "PRAGMA journal_mode=DELETE", createItems)
+	for _, connection := range connections {
+		connection.expectOutput(t, "0", fmt.Sprint("PRAGMA busy_timeout=", lastSleepEnd.Milliseconds()), countItems)
+	}
+	return connections
+}
+
+func TestWriterWaitsForReaderUntilTimeout(t *testing.T) {
+	t.Parallel()
+	connections := openBusyConnections(t)
+	waiter, writer, reader := connections[0], connections[1], connections[2]
 	reader.expectOutput(t, "0", "BEGIN", countItems)
-	var violation error
-	for round := 0; round < maxRoundCount && violation == nil; round++ {
+	for range timeoutRoundCount {
 		writer.expectOutput(t, "", "BEGIN IMMEDIATE")
-		startTime := time.Now()
-		insert := waiter.startCall("INSERT INTO item DEFAULT VALUES")
-		time.Sleep(lockDuration)
+		waitForResult := startBusyCall(t, waiter, "INSERT INTO item DEFAULT VALUES")
+		time.Sleep(earlyGrantTime)
 		writer.expectOutput(t, "", "ROLLBACK")
-		_, err := insert.waitForResult()
-		require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
-		if duration := time.Since(startTime); duration < busyTimeout {
-			violation = fmt.Errorf("SQLITE_BUSY after %v, with a busy_timeout of %v", duration, busyTimeout)
+		require.Error(t, waitForResult())
+	}
+}
+
+// Both waiters are first refused the shared lock, and only one can have the write lock.
+func TestWriterWaitsForSecondWriterUntilTimeout(t *testing.T) {
+	t.Parallel()
+	connections := openBusyConnections(t)
+	writer, waiters := connections[0], connections[1:]
+	for range timeoutRoundCount {
+		writer.expectOutput(t, "", "BEGIN EXCLUSIVE")
+		results := []func() error{startBusyCall(t, waiters[0], "BEGIN IMMEDIATE"), startBusyCall(t, waiters[1], "BEGIN IMMEDIATE")}
+		time.Sleep(earlyGrantTime)
+		writer.expectOutput(t, "", "ROLLBACK")
+		errs := []error{results[0](), results[1]()}
+		require.NotEqual(t, []error{nil, nil}, errs)
+		for index, err := range errs {
+			if err == nil {
+				waiters[index].expectOutput(t, "", "ROLLBACK")
+			}
 		}
 	}
-	knownbug.ExpectFailure(t, "SQLITE_BUSY comes before busy_timeout ends", violation)
 }

@@ -2,7 +2,9 @@ package sqlite_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +51,30 @@ func TestWriterInRollbackModeQueuesBehindPendingCommit(t *testing.T) {
 	executor(write.waitForResult).expectOutput(t, "1")
 }
 
+// A writer keeps its turn for 10 ms between two sleeps, so a late thread can be overtaken in a round. If its attempt
+// took the lock and passed it on, it would be overtaken in each.
+func TestGroupCommitDoesNotOvertakeWriterInWALMode(t *testing.T) {
+	t.Parallel()
+	const maxRoundCount = 5
+	for range maxRoundCount {
+		g := startGrowingCommit(t)
+		g.serial.expectOutput(t, "0", "PRAGMA busy_timeout=60000", selectCold)
+		earlierWrite := g.serial.startCall(incrementCold)
+		time.Sleep(300 * time.Millisecond) // The queue reports no arrival.
+		_, err := g.writers[1]("PRAGMA busy_timeout=500", "BEGIN IMMEDIATE")
+		g.releaseRecords()
+		if err == nil {
+			g.writers[1].expectOutput(t, "", "ROLLBACK")
+		}
+		executor(g.commits[0].waitForResult).expectOutput(t, "")
+		executor(earlierWrite.waitForResult).expectOutput(t, "")
+		if sqlclient.GetCode(err) == sqlclient.CodeBusy {
+			return
+		}
+	}
+	t.Fatalf("a later writer has overtaken the one with group_commit=0 in all %d rounds", maxRoundCount)
+}
+
 func TestNewReaderDoesNotWaitForPendingCommit(t *testing.T) {
 	t.Parallel()
 	g := startGrowingCommit(t)
@@ -74,6 +100,24 @@ func TestKnownBugNewSizeLimitFailsOtherTransactions(t *testing.T) {
 		require.Equal(t, sqlclient.CodeIOError, sqlclient.GetCode(err), err)
 	}
 	knownbug.ExpectFailure(t, "a group commit beyond a new size limit fails a read transaction", err)
+}
+
+func TestKnownBugNewSizeLimitFailsReadsBesideCursor(t *testing.T) {
+	t.Parallel()
+	g := &pendingGroups{t: t, cluster: harness.StartCluster(t, "--monitors", "1", "--lease", "30s")}
+	g.proxies, g.configPath = g.cluster.StartMessageProxies()
+	g.holdLargeRecords()
+	command := g.cluster.NewCommand(harness.RequirePython(t), "-c", refusedWriteScript, harness.BuildExtension(t), "delete")
+	var output strings.Builder
+	command.Env, command.Stdout = append(command.Env, "PICKET_CONFIG="+g.configPath), &output
+	require.NoError(t, command.Start())
+	g.waitForHeldRecord()
+	g.cluster.MustRunPicket("limit", "set", "orders", "--max-size", "200KiB")
+	waitForLimit(t, g.cluster)
+	g.releaseRecords()
+	err := command.Wait()
+	require.Regexp(t, "^INSERT SQLITE_FULL;", output.String())
+	knownbug.ExpectFailure(t, "a write beyond a new size limit fails the reads beside an open cursor", err)
 }
 
 func TestKnownBugDataVersionReflectsPendingCommit(t *testing.T) {

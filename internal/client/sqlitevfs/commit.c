@@ -134,6 +134,13 @@ static int call_commit(picket_file *file, int mode) {
     return mode == COMMIT_DEFERRED ? code : verify_commit(file, code);
 }
 
+// An error of the second phase lasts until the connection's statements have ended. So beside
+// another statement, the first phase applies the writes that a size limit may refuse.
+static bool must_check_growth(picket_file *file) {
+    return file->has_writes && file->written.end > picket_get_committed_size(file) &&
+           file->connection != NULL && picket_has_second_statement(file);
+}
+
 // Handles the end of the first phase of a commit in a rollback mode, or the end of a rollback. The
 // latter is deferred too, and never stored.
 int picket_sync_transaction(picket_file *file, bool has_super_journal) {
@@ -145,7 +152,8 @@ int picket_sync_transaction(picket_file *file, bool has_super_journal) {
     bool is_rollback = file->pager != NULL && !file->pager->changeCountDone;
     int mode = is_rollback ? COMMIT_DEFERRED : choose_mode(file, &others, has_super_journal, true);
     int code = ABI_OK;
-    if (mode == COMMIT_DEFERRED && picket_may_bypass_engine(file)) {
+    if (mode == COMMIT_DEFERRED && picket_may_bypass_engine(file) &&
+        (is_rollback || !must_check_growth(file))) {
         file->state->has_unsynced_pages = false;
     } else {
         code = call_commit(file, mode);

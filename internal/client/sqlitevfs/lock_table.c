@@ -10,10 +10,16 @@
 static __thread struct {
     picket_channel *channel;
     uint32_t handle;
-    int level;
+    uint8_t level;
+    bool has_slept; // For the write lock of that file, which has not asked for the exclusive lock
+                    // since.
 } refused_lock;
 
+// The engine takes a sleep of 1 ms for the first one of a statement.
+enum { CONTINUED_SLEEP_MICROSECONDS = 1001 };
+
 int picket_refuse_lock(const picket_file *file, int level) {
+    refused_lock.has_slept = false;
     refused_lock.handle = file->handle;
     refused_lock.channel = file->channel;
     // The retry of a write can be refused its shared lock already.
@@ -41,6 +47,8 @@ static bool call_wait(picket_vfs *vfs, picket_channel *channel, uint32_t handle,
 bool picket_wait_for_lock(picket_vfs *vfs, int microseconds) {
     int level = refused_lock.level;
     refused_lock.level = ABI_LOCK_NONE;
+    refused_lock.has_slept =
+        level == ABI_LOCK_RESERVED && microseconds >= CONTINUED_SLEEP_MICROSECONDS;
     return level != ABI_LOCK_NONE && !picket_is_inherited(vfs) && microseconds >= 0 &&
            call_wait(vfs, refused_lock.channel, refused_lock.handle, level, microseconds);
 }
@@ -190,6 +198,20 @@ static int hold_exclusive_level(picket_file *file) {
     return is_writer ? picket_refuse_lock(file, ABI_LOCK_EXCLUSIVE) : ABI_BUSY;
 }
 
+// SQLite has counted all of the sleep that the grant of the write lock has ended, and its busy
+// handler may have no further one. The engine adds the unused time to this wait.
+static int await_exclusive_level(picket_file *file) {
+    bool has_unused_sleep = refused_lock.has_slept && file->held_level > ABI_LOCK_SHARED &&
+                            refused_lock.handle == file->handle &&
+                            refused_lock.channel == file->channel;
+    refused_lock.has_slept = false;
+    int code = hold_exclusive_level(file);
+    if (has_unused_sleep && picket_wait_for_lock(file->vfs, CONTINUED_SLEEP_MICROSECONDS)) {
+        code = hold_exclusive_level(file);
+    }
+    return code;
+}
+
 // A level above ABI_LOCK_SHARED requires that one.
 int picket_hold_level(picket_file *file, int level) {
     refused_lock.level = ABI_LOCK_NONE;
@@ -197,7 +219,7 @@ int picket_hold_level(picket_file *file, int level) {
         return ABI_OK;
     }
     if (level != ABI_LOCK_RESERVED) {
-        return level == ABI_LOCK_SHARED ? hold_shared_level(file) : hold_exclusive_level(file);
+        return level == ABI_LOCK_SHARED ? hold_shared_level(file) : await_exclusive_level(file);
     }
     int code = picket_reserve_lock(file, &file->locks->writer);
     if (code == ABI_OK) {

@@ -69,14 +69,22 @@ static int check_new_level(picket_file *file, int previous_level) {
     return CALL_FILE(file, OP_INVALIDATE_CACHE);
 }
 
-// Without group commit, the first read of a write would wait for the pending commits, beyond its
-// busy_timeout and outside the queue. Its shared lock would then meet the next writer.
+static bool starts_write(picket_file *file) {
+    return file->requested_level == ABI_LOCK_NONE && file->connection != NULL &&
+           picket_has_statement(file, picket_is_running_write);
+}
+
+// A write that cannot have its shared lock waits for the write lock, so that a grant lets it take
+// both. Without group commit it waits so for pending commits too. Its first read would wait for
+// them beyond its busy_timeout and outside the queue, and its shared lock would then meet the next
+// writer.
 static int hold_requested_level(picket_file *file, int level) {
-    bool must_queue = file->requested_level == ABI_LOCK_NONE && picket_has_pending_commits(file) &&
-                      !picket_may_group(file) && file->connection != NULL &&
-                      picket_has_statement(file, picket_is_running_write);
-    return must_queue ? picket_refuse_lock(file, ABI_LOCK_RESERVED)
-                      : picket_hold_level(file, level);
+    if (picket_has_pending_commits(file) && !picket_may_group(file) && starts_write(file)) {
+        return picket_refuse_lock(file, ABI_LOCK_RESERVED);
+    }
+    int code = picket_hold_level(file, level);
+    return code == ABI_BUSY && starts_write(file) ? picket_refuse_lock(file, ABI_LOCK_RESERVED)
+                                                  : code;
 }
 
 static int raise_level(picket_file *file, int level) {

@@ -1,0 +1,20 @@
+# SQLITE_BUSY came before busy_timeout had ended
+
+A model that followed up leads found it, in the rollback modes: with a timeout of 328 ms, a statement failed after about 260 ms.
+
+A grant of the [lock queue](lock-queue.md) ends a sleep of SQLite's busy handler early, but SQLite counts all of it. The queue adds the unused time to the next sleep. After the last sleep there is none, so the statement failed if it needed another lock that was held.
+
+The rule is now that a granted statement is refused no lock before the counted time has passed:
+
+- A write that is refused its shared lock queues for the write lock, so one grant gives it both. Before, all such writers were woken together, and all but one were refused again.
+- After a sleep for the write lock, a refused exclusive lock waits once for the unused time, within the same call.
+
+`TestWriterWaitsForSecondWriterUntilTimeout` and `TestWriterWaitsForReaderUntilTimeout` failed after 260 ms without the fix.
+
+## Failed attempt
+
+The first version had a second thread-local structure of 16 bytes. Each forked generation loads a copy of the library, and takes that much more of glibc's static TLS, so the 17th generation could not open a database. `TestHostAtItsLimits` showed it. The flag now shares the existing structure.
+
+## Cost
+
+`SQLITE_BUSY` can come 1 ms late, and a `COMMIT` that follows such a `BEGIN IMMEDIATE` within 100 ms can wait that unused time longer. Throughput was not measured.
