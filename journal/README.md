@@ -162,6 +162,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [An import committed beyond a new size limit](bug-bulk-load-ignores-new-limit.md)
 - [After a restore of all servers, another import was taken for the lost one](bug-bulk-load-position-omits-content.md)
 - [After a renewal, a process was busy against itself](bug-busy-against-itself-after-renewal.md)
+- [SQLITE_BUSY came before busy_timeout had ended](bug-busy-error-precedes-timeout.md)
 - [`db check` listed a database that repair was restoring](bug-check-ignores-hints.md)
 - [`db check` listed a conflicting commit that had failed](bug-check-lists-failed-commit.md)
 - [`db check` listed a name that was being cloned again](bug-check-lists-recreated-clone.md)
@@ -348,6 +349,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read](bug-shell-commands-ignore-failed-reads.md)
 - [The shell discarded writes after a blocked `.import`, and exited with 0](bug-shell-discards-writes-after-import.md)
 - [One silent source stalled a catch-up](bug-silent-source-stalls-catch-up.md)
+- [A size limit failed the reads beside a cursor](bug-size-limit-fails-reads-beside-cursor.md)
 - [An owner with slow replies never handed over](bug-slow-owner-never-hands-over.md)
 - [Small hints replayed below the minimum rate](bug-small-hints-replay-slowly.md)
 - [A patched bad sector still stopped a node's shard store](bug-small-patch-blocks-fold.md)
