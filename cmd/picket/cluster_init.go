@@ -24,7 +24,7 @@ func newClusterInitCommand(directory *string) *cobra.Command {
 
 A SERVER is %s, or @FILE with one server per line.
 Nodes with the same HOST, or on the same kernel, are one failure domain; host=NAME overrides that.
-With zone=NAME on every server, the cluster survives the loss of one of 3 or more zones.
+With zone=NAME on every server, the cluster survives the loss of one of 3 or more zones, if two have several nodes.
 A node's share of the data follows weight=N, by default the size of its disk in GiB.
 The default port is %d for a node and %d for a monitor. Monitors also reach each other on
 PORT+%d, and every server has its metrics on loopback at PORT+%d.`, deployment.ServerSyntax,
