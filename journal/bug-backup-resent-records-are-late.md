@@ -12,5 +12,3 @@ Raising the limit was rejected, because it bounds what a client can do to the hi
 ## A paused service
 
 Another model paused a service for 75 s. The request that had waited in its socket was dated to its arrival, and `list` showed an interval over the whole pause. Such a request is now late too, at the cost of a gap in the list. `TestRecordsOfARequestBeyondTheMaxAgeAreLate` failed without that.
-
-It also dropped the packets to a service for 20 to 75 s. Resent records then had late times within a listed interval, probably because a failed request clears the owner's clock offset. No fix was tried.

@@ -148,6 +148,9 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	if err != nil {
 		return err
 	}
+	if request.ProcessID != 0 && request.ProcessID != c.processID {
+		request.MaxServiceTime = 0
+	}
 	convertTimes(request, now, removeClockSteps(now, c.startTime))
 	logs := slices.DeleteFunc(slices.Clone(request.Logs), func(log wire.ForwardedLog) bool {
 		if log.IsDeletion() {

@@ -245,3 +245,13 @@ func TestRecordsOfARequestBeyondTheMaxAgeAreLate(t *testing.T) {
 		require.Equal(t, isLate, request.Logs[0].Records[0].IsLate, "delay %v", delay)
 	}
 }
+
+// The clock of the replies ignores the steps since the start of its process, so a restart changes it.
+func TestClockOfAnotherProcessAntedatesNoRecord(t *testing.T) {
+	t.Parallel()
+	c, _ := newTestCollector(t)
+	request, now := buildRequest(testName, 1), time.Now()
+	request.SendTime, request.MaxServiceTime, request.ProcessID = request.Logs[0].Records[0].Time, now.Add(-maxRecordAge/2).UnixMicro(), c.processID^1
+	require.NoError(t, c.addRecords(&tenant, request, now))
+	require.Equal(t, now.UnixMicro(), c.open.runs[testName][0].Records[0].Time)
+}

@@ -23,8 +23,8 @@ type destination struct {
 	forwarder *Forwarder
 	service   wire.BackupService
 	peer      transport.Peer
-	// clockOffset is an upper bound of the service's clock minus the client's at offsetTime, or 0. Only the sender uses both.
-	clockOffset, offsetTime time.Duration
+	// clockReading is that of the latest request. Only the sender uses it.
+	clockReading clockReading
 	// failureTime is zero, or the start of the first request since the latest that has succeeded. Only the sender uses it.
 	failureTime time.Time
 
@@ -140,12 +140,12 @@ func (d *destination) takeBatches() (batches []batch, isDue bool) {
 func (d *destination) runSender() {
 	client := d.forwarder.client
 	for batches, isDue := d.takeBatches(); isDue; batches, isDue = d.takeBatches() {
-		request := &wire.ForwardRecords{Logs: make([]wire.ForwardedLog, len(batches)), NeedsReceipt: true}
+		logs := make([]wire.ForwardedLog, len(batches))
 		for index, sent := range batches {
-			request.Logs[index] = sent.ForwardedLog
+			logs[index] = sent.ForwardedLog
 		}
 		startTime := time.Now()
-		receipt, err := d.sendRequest(request)
+		receipt, err := d.sendLogs(logs)
 		// The failures before a pause say nothing about these records.
 		if err == nil || startTime.Sub(d.failureTime) > 2*retryTimeout {
 			d.failureTime = time.Time{}
@@ -166,22 +166,4 @@ func (d *destination) runSender() {
 			d.failureTime = time.Time{}
 		}
 	}
-}
-
-func (d *destination) sendRequest(request *wire.ForwardRecords) (receipt *wire.ForwardReceipt, err error) {
-	client := d.forwarder.client
-	d.mutex.Lock()
-	endpoint := transport.Endpoint{Address: d.address, ServerName: d.service.Identity}
-	d.mutex.Unlock()
-	sendTime := client.Clock()
-	if request.SendTime, request.MaxServiceTime = sendTime.Microseconds(), 0; d.clockOffset != 0 {
-		// NTP slews each of the two clocks by at most 0.05%.
-		request.MaxServiceTime = (sendTime + d.clockOffset + (sendTime-d.offsetTime)/1000).Microseconds()
-	}
-	reply, err := transport.Call(client.GetContext(), client.Network, endpoint, transport.ClassBulk, request)
-	if d.clockOffset = 0; err == nil {
-		d.clockOffset, d.offsetTime = reply.Clock.Time-sendTime, sendTime
-		receipt, _ = reply.Body.(*wire.ForwardReceipt)
-	}
-	return receipt, err
 }

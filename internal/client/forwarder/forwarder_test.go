@@ -30,6 +30,25 @@ type fakeNetwork struct {
 	lsns map[string][]uint64
 	// receipt is nil for services of release 0.3.0.
 	receipt *wire.ForwardReceipt
+	// healTime ends a partition from the services. Their requests arrive then, as TCP retransmits them.
+	healTime time.Time
+	// recordTimes has the latest time that a service would give to each LSN.
+	recordTimes map[uint64]time.Time
+}
+
+// receiveRecords returns the delay of request, and dates its records as a service does.
+func (n *fakeNetwork) receiveRecords(request *wire.ForwardRecords, reply *wire.Reply) time.Duration {
+	delay := max(time.Until(n.healTime), 0)
+	sendTime := time.Now().Add(delay).UnixMicro()
+	if reply.Clock.Time = time.Duration(sendTime) * time.Microsecond; request.MaxServiceTime != 0 {
+		sendTime = min(sendTime, request.MaxServiceTime)
+	}
+	for _, log := range request.Logs {
+		for _, record := range log.Records {
+			n.recordTimes[record.LSN] = time.UnixMicro(max(sendTime-request.SendTime+record.Time, n.recordTimes[record.LSN].UnixMicro()))
+		}
+	}
+	return delay
 }
 
 func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
@@ -46,7 +65,7 @@ func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass
 	case *wire.ListBackupServices:
 		reply.Body, delay = &wire.BackupServiceList{Services: services}, n.listDelay
 	case *wire.ForwardRecords:
-		if n.receipt != nil && request.NeedsReceipt {
+		if delay = n.receiveRecords(request, reply); n.receipt != nil && request.NeedsReceipt {
 			reply.Body = n.receipt
 		}
 		for _, log := range request.Logs {
@@ -78,7 +97,7 @@ func runTest(t *testing.T, services []wire.BackupService, test func(*testing.T, 
 		for index := range clusterMap.Nodes {
 			clusterMap.Nodes[index].IsUp = true
 		}
-		network := &fakeNetwork{clusterMap: clusterMap, services: services, lsns: map[string][]uint64{}}
+		network := &fakeNetwork{clusterMap: clusterMap, services: services, lsns: map[string][]uint64{}, recordTimes: map[uint64]time.Time{}}
 		startTime := time.Now()
 		client := cluster.NewClient(cluster.Options{Network: network, Seeds: make([]transport.Endpoint, 1), Clock: func() time.Duration { return time.Since(startTime) }})
 		defer client.AwaitBackground()
@@ -279,4 +298,31 @@ func TestRetainedRecordsCostBoundedMemory(t *testing.T) {
 		require.LessOrEqual(t, f.destinations[0].trimRetained(2*maxQueuedSize), maxQueuedSize)
 		require.Len(t, network.lsns["first orders"], recordCount)
 	})
+}
+
+func TestPartitionFromAServiceDelaysNoRecordTime(t *testing.T) {
+	// The process has sent no request yet, a recent one, or one whose measurement of the clock has aged.
+	for _, idleDuration := range []time.Duration{0, time.Second, 24 * time.Hour} {
+		for _, partitionDuration := range []time.Duration{transport.CallTimeout / 2, 3 * transport.CallTimeout} {
+			t.Run(fmt.Sprint(idleDuration, ",", partitionDuration), func(t *testing.T) {
+				runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+					queue, commitTimes := f.NewQueue("orders"), map[uint64]time.Time{}
+					if idleDuration > 0 {
+						addRecord(queue, 0, 10)
+						advanceClock(idleDuration)
+					}
+					for lsn := uint64(1); lsn <= 2; lsn++ {
+						network.mutex.Lock()
+						network.healTime, commitTimes[lsn] = time.Now().Add(partitionDuration), time.Now()
+						network.mutex.Unlock()
+						addRecord(queue, lsn, 10)
+						advanceClock(partitionDuration + time.Second)
+					}
+					for lsn, commitTime := range commitTimes {
+						require.WithinRange(t, network.recordTimes[lsn], commitTime, commitTime.Add(time.Second), "LSN %d", lsn)
+					}
+				})
+			})
+		}
+	}
 }

@@ -133,6 +133,8 @@ type ForwardRecords struct {
 	Logs           []ForwardedLog
 	// NeedsReceipt asks for a ForwardReceipt. Otherwise, and from release 0.3.0, the reply has no body.
 	NeedsReceipt bool
+	// ProcessID is that of the ForwardReceipt from whose reply MaxServiceTime is derived, or 0. Another process can have another clock.
+	ProcessID uint64
 }
 
 // CodeFields implements codec.Value.
@@ -143,6 +145,7 @@ func (r *ForwardRecords) CodeFields(c *codec.Codec) {
 	case c.HasVersion(version5):
 		codec.CodeValues(c, &r.Logs)
 		codec.CodeBool(c, &r.NeedsReceipt)
+		codec.CodeFixed64(c, &r.ProcessID)
 	case c.IsDecoding():
 		codec.CodeValues(c, &r.Logs)
 	default:
