@@ -27,6 +27,7 @@ func TestIncrementReadsAndUploadsOnlyChangedBlocks(t *testing.T) {
 	require.Equal(t, objects, s.listObjects())
 	s.executeAndClose("orders", "SELECT count(*) FROM sqlite_schema")
 	require.Equal(t, []result{{Name: "orders", Status: "increment"}}, s.runBackup("create"))
+	require.Len(t, s.listObjects(), len(objects)+2, "expected only a manifest and its summary")
 
 	// The shards have the first change, and only the commit log has the second.
 	s.executeAndClose("orders", "UPDATE item SET value = randomblob(1000) WHERE id % 1000 = 0")
@@ -53,8 +54,8 @@ func TestIncrementReadsAndUploadsOnlyChangedBlocks(t *testing.T) {
 	sortedBlocks := slices.Sorted(slices.Values(readBlocks))
 	mutex.Unlock()
 	require.NotEmpty(t, sortedBlocks)
-	// A block that the log changes is read for its digest and for its upload, and a slow read goes to each replica.
-	require.LessOrEqual(t, len(sortedBlocks), 2*replicaCount*changedBlockCount)
+	// A slow read goes to each replica.
+	require.LessOrEqual(t, len(sortedBlocks), replicaCount*changedBlockCount)
 	require.LessOrEqual(t, len(slices.Compact(sortedBlocks)), changedBlockCount)
 	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
 

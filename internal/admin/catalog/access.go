@@ -24,7 +24,7 @@ func (c *Catalog) ListLockStates(ctx context.Context) ([]wire.LockState, error) 
 // ScanBlocks calls scan with a state of source that has every commit that was acknowledged before the call.
 // It takes no lease, and wraps quorum.ErrNotFound if source does not exist.
 func (c *Catalog) ScanBlocks(ctx context.Context, source Reference, scan func(volume.BlockScanner) error) error {
-	return c.runWithSource(ctx, source, func(database *volume.Volume) error { return scan(volume.BlockScanner{Volume: database}) })
+	return c.runWithSource(ctx, source, func(database *volume.Volume) error { return scan(volume.NewBlockScanner(database)) })
 }
 
 // CheckReachable fails unless a server answers.

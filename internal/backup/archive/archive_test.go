@@ -275,6 +275,9 @@ func TestUploadsFollowTheChangesAndChainsAreBounded(t *testing.T) {
 	require.Equal(t, keys, f.listKeys())
 	f.resizeDatabase(len(f.database.content)) // An open adds such a record.
 	require.Equal(t, Upload{Kind: "increment"}, f.runPass(false))
+	points := f.listPoints()
+	newest := points[len(points)-1]
+	require.ElementsMatch(t, append(keys, f.series.getManifestKey(newest.sequence), f.series.getSummaryKey(newest)), f.listKeys())
 
 	f.database.position.LSN = 1
 	f.changeByte()

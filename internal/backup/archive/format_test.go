@@ -137,19 +137,25 @@ func FuzzParseObjectName(f *testing.F) {
 }
 
 func TestIndexesMergeAcrossTheirBoundaries(t *testing.T) {
+	for hash, digestSize := range map[blockHash]int{hashXXH3: 8, hashSHA256: sha256.Size} {
+		checkMergedIndexes(t, hash, digestSize)
+	}
+}
+
+func checkMergedIndexes(t *testing.T, hash blockHash, digestSize int) {
 	const blockCount = 2*indexBlockCount + 10
 	series, expected := newFixture(t, nil).series, make([]wire.BlockDigest, blockCount)
 	var layers []layer
 	for _, stride := range []uint64{1, 2, 100_000} {
 		var all index
 		for block := uint64(5); block < blockCount; block += stride {
-			binary.LittleEndian.PutUint64(expected[block][20:], block*7+stride)
+			binary.LittleEndian.PutUint64(expected[block][digestSize-8:], block*7+stride)
 			all.blocks, all.digests = append(all.blocks, block), append(all.digests, expected[block])
 		}
-		added := layer{layerID{random: stride}, blockCount, uint64(len(all.blocks)), hashSHA256}
+		added := layer{layerID{random: stride}, blockCount, uint64(len(all.blocks)), hash}
 		for first := uint64(0); first < added.storedBlockCount; first += indexBlockCount {
 			end := min(first+indexBlockCount, added.storedBlockCount)
-			require.NoError(t, series.archive.writeValue(t.Context(), series.getIndexKey(added.layerID, first), &index{all.blocks[first:end], all.digests[first:end], hashSHA256}))
+			require.NoError(t, series.archive.writeValue(t.Context(), series.getIndexKey(added.layerID, first), &index{all.blocks[first:end], all.digests[first:end], hash}))
 		}
 		layers = append(layers, added)
 	}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,17 +17,40 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// scanConcurrency is the number of requests that one call of a BlockScanner keeps in flight.
-const scanConcurrency = 8
+const (
+	// scanConcurrency is the number of requests that one call of a BlockScanner keeps in flight.
+	scanConcurrency = 8
+	// maxRetainedBlockCount bounds the blocks that ReadDigests downloads and keeps for ReadBlocks.
+	maxRetainedBlockCount = 512
+)
 
 // BlockScanner reads whole blocks and their digests without the cache, from a volume of OpenReader between
 // BeginRead and EndRead. Every block must start below the volume's size. It is safe for concurrent use.
-type BlockScanner struct{ *Volume }
+type BlockScanner struct {
+	*Volume
+	retained *retainedBlocks
+}
+
+type retainedBlocks struct {
+	count atomic.Int64
+	// contents maps the index of a block to its []byte.
+	contents sync.Map
+}
+
+// NewBlockScanner returns a scanner for the current read transaction of database.
+func NewBlockScanner(database *Volume) BlockScanner { return BlockScanner{database, &retainedBlocks{}} }
 
 // ReadBlocks stores the content of the ascending blocks consecutively in data.
 func (s BlockScanner) ReadBlocks(ctx context.Context, blocks []uint64, data []byte) error {
 	all := blockset.Set{List: blocks}
-	return s.visitBlocks(ctx, blocks, func(block uint64, content []byte) { copy(data[all.CountBelow(block)*blockSize:], content) })
+	storeBlock := func(block uint64, content []byte) { copy(data[all.CountBelow(block)*blockSize:], content) }
+	return s.visitBlocks(ctx, slices.DeleteFunc(slices.Clone(blocks), func(block uint64) bool {
+		content, isRetained := s.retained.contents.Load(block)
+		if isRetained {
+			storeBlock(block, content.([]byte))
+		}
+		return isRetained
+	}), storeBlock)
 }
 
 // visitBlocks calls visit concurrently.
@@ -129,7 +154,11 @@ func (s BlockScanner) readStripeDigests(ctx context.Context, blocks blockset.Ran
 			unknownBlocks = append(unknownBlocks, blocks.First+uint64(offset))
 		}
 	}
-	return s.visitBlocks(ctx, unknownBlocks, func(block uint64, content []byte) { digests[block-blocks.First] = wire.ComputeBlockDigest(content) })
+	return s.visitBlocks(ctx, unknownBlocks, func(block uint64, content []byte) {
+		if digests[block-blocks.First] = wire.ComputeBlockDigest(content); s.retained.count.Add(1) <= maxRetainedBlockCount {
+			s.retained.contents.Store(block, slices.Clone(content))
+		}
+	})
 }
 
 // listPinnedDigests returns nil if the shard is empty at the checkpoint, or no replica answers.
