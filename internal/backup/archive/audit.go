@@ -66,7 +66,7 @@ func (s *State) FollowDirectories(ctx context.Context) error {
 	}
 	var finder *intervalFinder
 	damagedObjects, err := s.logs.useLog(ctx, s.series, &s.Position.LSN, math.MaxInt64, func(entries []runEntry) error {
-		finder = s.series.followToEnd(ctx, s.manifest, entries)
+		finder = s.series.archive.newMarkReader().followToEnd(ctx, s.manifest, entries)
 		return finder.err
 	})
 	if err != nil {

@@ -10,19 +10,19 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// listForks takes the runs after a point by their first LSN. It yields each run whose LSNs a later timeline has used again,
-// with the run of that timeline. Only a late run repeats records under another timeline.
-func listForks(entries []runEntry) iter.Seq2[runEntry, runEntry] {
+// listForks takes the runs after a point by their first LSN. It yields each two runs that have different records at one LSN.
+// The cluster has kept the one whose branch ends later.
+func (r *markReader) listForks(ctx context.Context, entries []runEntry) iter.Seq2[runEntry, runEntry] {
 	return func(yield func(lost, replacement runEntry) bool) {
 		for index, first := range entries {
 			for _, second := range entries[index+1:] {
 				if second.previous.LSN >= first.last.LSN {
 					break
-				} else if first.isLate || second.isLate || first.timelineID == second.timelineID {
+				} else if !r.isFork(ctx, &first, &second) {
 					continue
 				}
 				lost, replacement := first, second
-				if second.lastTime < first.lastTime {
+				if r.findBranchEnd(ctx, entries, second) < r.findBranchEnd(ctx, entries, first) {
 					lost, replacement = second, first
 				}
 				if !yield(lost, replacement) {
@@ -33,46 +33,60 @@ func listForks(entries []runEntry) iter.Seq2[runEntry, runEntry] {
 	}
 }
 
-// findForkTime returns the time of the last record of a history that a later timeline has replaced, or zero.
-func findForkTime(entries []runEntry) (forkTime time.Time) {
-	for lost, replacement := range listForks(entries) {
-		if endTime := findLostHistoryEnd(entries, lost, replacement); endTime.After(forkTime) {
-			forkTime = endTime
+// isFork takes two runs whose LSNs overlap. Only a late run repeats records under another timeline, which decides if one is damaged.
+func (r *markReader) isFork(ctx context.Context, first, second *runEntry) bool {
+	lsn := min(first.last.LSN, second.last.LSN)
+	firstMark, secondMark := r.readMark(ctx, first, lsn), r.readMark(ctx, second, lsn)
+	if firstMark == (Mark{}) || secondMark == (Mark{}) {
+		return !first.isLate && !second.isLate && first.timelineID != second.timelineID
+	}
+	return firstMark != secondMark
+}
+
+// findBranchEnd returns the latest time of run and of the runs that follow it without a gap.
+func (r *markReader) findBranchEnd(ctx context.Context, entries []runEntry, run runEntry) int64 {
+	return max(run.lastTime, r.followToEnd(ctx, &Manifest{Position: wire.Position{LSN: run.last.LSN, Checksum: run.last.Checksum}}, entries).maxTime)
+}
+
+// findForkTime returns the time of the last record of a history that another has replaced, or zero.
+func (r *markReader) findForkTime(ctx context.Context, entries []runEntry) (forkTime time.Time) {
+	for lost, replacement := range r.listForks(ctx, entries) {
+		if endTime := max(findLostHistoryEnd(entries, lost, replacement), r.findBranchEnd(ctx, entries, lost)); endTime > forkTime.UnixMicro() {
+			forkTime = time.UnixMicro(endTime)
 		}
 	}
 	return forkTime
 }
 
 // findLostHistoryEnd returns the time of the last record that continues lost. Before replacement, its own history has only lower LSNs than lost.last.
-func findLostHistoryEnd(entries []runEntry, lost, replacement runEntry) time.Time {
+func findLostHistoryEnd(entries []runEntry, lost, replacement runEntry) int64 {
 	endTime := lost.lastTime
 	for _, entry := range entries {
 		if entry.last.LSN >= lost.last.LSN && entry.lastTime < replacement.firstTime {
 			endTime = max(endTime, entry.lastTime)
 		}
 	}
-	return time.UnixMicro(endTime)
+	return endTime
 }
 
 // skipEmptyForks passes the forks whose lost records change no block, such as those of an open and a close.
 // It returns the mark at the last of them, or else start, and the runs from there on.
-func (a *Archive) skipEmptyForks(ctx context.Context, start Mark, entries []runEntry) (Mark, []runEntry, error) {
-	for lost, replacement := range listForks(entries) {
-		finder := intervalFinder{archive: a}
-		if !finder.hasMark(ctx, &lost, replacement.previous) || lost.lastTime >= replacement.firstTime {
-			return start, entries, finder.err
+func (r *markReader) skipEmptyForks(ctx context.Context, start Mark, entries []runEntry) (Mark, []runEntry, error) {
+	for lost, replacement := range r.listForks(ctx, entries) {
+		if !r.hasMark(ctx, &lost, replacement.previous) || lost.lastTime >= replacement.firstTime {
+			return start, entries, r.err
 		}
 		isEarlier := func(entry runEntry) bool { return entry.lastTime < replacement.firstTime }
 		for _, entry := range entries {
 			if !isEarlier(entry) {
 				continue
-			} else if hasPayload, err := a.hasPayloadAfter(ctx, entry, replacement.previous.LSN); hasPayload || err != nil {
+			} else if hasPayload, err := r.archive.hasPayloadAfter(ctx, entry, replacement.previous.LSN); hasPayload || err != nil {
 				return start, entries, err
 			}
 		}
-		return a.skipEmptyForks(ctx, replacement.previous, slices.DeleteFunc(entries, isEarlier))
+		return r.skipEmptyForks(ctx, replacement.previous, slices.DeleteFunc(entries, isEarlier))
 	}
-	return start, entries, nil
+	return start, entries, r.err
 }
 
 // hasPayloadAfter reports whether a record of entry above lsn may change a block.

@@ -35,7 +35,7 @@ func (r *LogReader) ListIntervals(ctx context.Context, s Series, points []Point)
 	}
 	var finder intervalFinder
 	_, err = r.useLog(ctx, s, &minLSN, math.MaxInt64, func(entries []runEntry) error {
-		finder = intervalFinder{archive: s.archive, entries: entries}
+		finder = intervalFinder{markReader: s.archive.newMarkReader(), entries: entries}
 		isReached := false
 		for index, point := range points {
 			if isReached {
@@ -54,21 +54,21 @@ func (r *LogReader) ListIntervals(ctx context.Context, s Series, points []Point)
 	return finder.intervals, err
 }
 
+// intervalFinder is logWalk for the directories of runs.
 type intervalFinder struct {
-	archive   *Archive
+	*markReader
 	entries   []runEntry
 	intervals []Interval
-	// mark is the end of the last run that followRuns has passed, or else its start.
-	mark Mark
-	// maxTime is the latest time of the runs that followRuns has passed.
+	// mark is the end of the branch with the latest record, or else the start. maxTime is the time of that record.
+	mark    Mark
 	maxTime int64
-	// err is the first failure of hasMark.
-	err error
+	// passed has the runs that followRuns has reached, by their last mark.
+	passed map[Mark]*runEntry
 }
 
-// followToEnd follows entries from the point start to the first gap.
-func (s Series) followToEnd(ctx context.Context, start *Manifest, entries []runEntry) *intervalFinder {
-	finder := &intervalFinder{archive: s.archive, entries: entries, intervals: []Interval{{EndTime: start.Time}}}
+// followToEnd follows entries from the point start to the first gap of each branch.
+func (r *markReader) followToEnd(ctx context.Context, start *Manifest, entries []runEntry) *intervalFinder {
+	finder := &intervalFinder{markReader: r, entries: entries, intervals: []Interval{{EndTime: start.Time}}}
 	finder.followRuns(ctx, start, &Manifest{Time: time.UnixMicro(math.MaxInt64)})
 	return finder
 }
@@ -83,40 +83,64 @@ func (f *intervalFinder) extendInterval(endTime time.Time, size uint64) {
 
 // followRuns extends the intervals from the point start, and reports whether the log leads to the point next.
 func (f *intervalFinder) followRuns(ctx context.Context, start, next *Manifest) bool {
-	entries, mark, nextMark := f.entries, GetMark(start.Position), GetMark(next.Position)
-	for f.mark = mark; mark != nextMark; f.mark = mark {
-		for len(entries) > 0 && entries[0].last.LSN <= mark.LSN {
-			entries = entries[1:]
+	startMark := GetMark(start.Position)
+	f.mark, f.maxTime, f.passed = startMark, 0, map[Mark]*runEntry{}
+	if startMark == GetMark(next.Position) || f.followBranch(ctx, start, next, f.findNextRun(ctx, start, f.entries, startMark)) {
+		return true
+	}
+	// A run precedes those that branch off it, so one iteration finds all branches.
+	for index := range f.entries {
+		run := &f.entries[index]
+		if run.last.LSN <= startMark.LSN || f.passed[run.last] != nil || run.firstTime >= next.Time.UnixMicro() || start.hasLostRecord(run.timelineID, run.lastTime) {
+			continue
 		}
-		var run *runEntry
-		for index := 0; index < len(entries) && entries[index].previous.LSN <= mark.LSN && (run == nil || run.isLate); index++ {
-			if entry := &entries[index]; entry.last.LSN > mark.LSN && !start.hasLostRecord(entry.timelineID, entry.lastTime) && f.hasMark(ctx, entry, mark) {
-				run = entry
-			}
+		isAttached := f.hasMark(ctx, run, startMark) || run.previous.LSN > startMark.LSN && f.hasPassed(ctx, run.previous)
+		if isAttached && !f.hasPassed(ctx, run.last) && f.followBranch(ctx, start, next, run) {
+			return true
 		}
-		if run == nil || run.isLate && run.lastTime >= next.Time.UnixMicro() {
-			return false
+	}
+	return false
+}
+
+func (f *intervalFinder) hasPassed(ctx context.Context, mark Mark) bool {
+	if f.passed[mark] != nil {
+		return true
+	}
+	for _, run := range f.passed {
+		if f.hasMark(ctx, run, mark) {
+			return true
 		}
+	}
+	return false
+}
+
+// followBranch is followRuns for run, which may be nil, and one sequence of its successors.
+func (f *intervalFinder) followBranch(ctx context.Context, start, next *Manifest, run *runEntry) bool {
+	var branchTime int64
+	for entries := f.entries; run != nil && (!run.isLate || run.lastTime < next.Time.UnixMicro()); run = f.findNextRun(ctx, start, entries, run.last) {
 		lastTime := time.UnixMicro(min(run.lastTime, next.Time.UnixMicro())).UTC()
 		if run.isLate && lastTime.After(f.getEndTime()) {
 			f.intervals = append(f.intervals, Interval{Summary: Summary{Time: lastTime}})
 		}
-		if f.extendInterval(lastTime, run.databaseSize); next.Position.Exists && f.hasMark(ctx, run, nextMark) {
+		if f.extendInterval(lastTime, run.databaseSize); next.Position.Exists && f.hasMark(ctx, run, GetMark(next.Position)) {
 			return true
 		}
-		mark, f.maxTime = run.last, max(f.maxTime, run.lastTime)
+		if f.passed[run.last], branchTime = run, max(branchTime, run.lastTime); branchTime >= f.maxTime {
+			f.mark, f.maxTime = run.last, branchTime
+		}
+		for len(entries) > 0 && entries[0].last.LSN <= run.last.LSN {
+			entries = entries[1:]
+		}
 	}
-	return true
+	return false
 }
 
-// hasMark reports whether mark precedes the run, or is that of one of its records.
-func (f *intervalFinder) hasMark(ctx context.Context, entry *runEntry, mark Mark) bool {
-	if mark.LSN <= entry.previous.LSN || mark.LSN >= entry.last.LSN || f.err != nil {
-		return mark == entry.previous || mark == entry.last
+// findNextRun returns one of entries that has a record after mark, if possible one that is not late, or else nil.
+func (f *intervalFinder) findNextRun(ctx context.Context, start *Manifest, entries []runEntry, mark Mark) (run *runEntry) {
+	for index := 0; index < len(entries) && entries[index].previous.LSN <= mark.LSN && (run == nil || run.isLate); index++ {
+		if entry := &entries[index]; entry.last.LSN > mark.LSN && !start.hasLostRecord(entry.timelineID, entry.lastTime) && f.hasMark(ctx, entry, mark) {
+			run = entry
+		}
 	}
-	records, err := f.archive.readRun(ctx, entry)
-	if !errors.Is(err, ErrDamaged) {
-		f.err = err
-	}
-	return err == nil && records[mark.LSN-entry.previous.LSN-1].Checksum == mark.Checksum
+	return run
 }

@@ -20,6 +20,8 @@ type logWalk struct {
 	// unread and loaded are the runs that the walk has not passed, by their first LSN.
 	unread []runEntry
 	loaded []loadedRun
+	// branchTimes has the results of findBranchTime, by the mark of the record.
+	branchTimes map[Mark]int64
 }
 
 type loadedRun struct {
@@ -35,7 +37,7 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 		return nil
 	}
 	damagedObjects, err := s.logs.useLog(ctx, s.series, &s.Position.LSN, s.maxTime, func(entries []runEntry) error {
-		return (&logWalk{State: s, visit: visit, unread: entries}).visitRecords(ctx)
+		return (&logWalk{State: s, visit: visit, unread: entries, branchTimes: map[Mark]int64{}}).visitRecords(ctx)
 	})
 	if err != nil {
 		return err
@@ -89,7 +91,7 @@ func (w *logWalk) visitRecords(ctx context.Context) error {
 				return err
 			}
 		}
-		record, err := w.findNextRecord()
+		record, err := w.findNextRecord(ctx)
 		if record == nil {
 			return err
 		}
@@ -118,9 +120,43 @@ func (w *logWalk) loadRuns(ctx context.Context) error {
 	return err
 }
 
-// findNextRecord returns nil at the end of the walk. Of the copies of one record it takes the earliest.
-// Two different records follow one state only if the cluster has lost the earlier, so it takes the later.
-func (w *logWalk) findNextRecord() (next *wire.TimedRecord, damageErr error) {
+// findNextRecord returns nil at the end of the walk. Two different records follow one state only
+// if the cluster has lost or discarded one. It has continued from the other, whose branch therefore ends later.
+func (w *logWalk) findNextRecord(ctx context.Context) (next *wire.TimedRecord, err error) {
+	records, damageErr := w.listNextRecords()
+	if len(records) == 0 {
+		return nil, damageErr
+	} else if len(records) == 1 {
+		return records[0], nil
+	}
+	var latestTime int64
+	for _, record := range records {
+		branchTime, err := w.findBranchTime(ctx, record)
+		if err != nil {
+			return nil, err
+		} else if branchTime >= latestTime {
+			next, latestTime = record, branchTime
+		}
+	}
+	return next, nil
+}
+
+// findBranchTime returns the time of the state in which a walk through record ends.
+func (w *logWalk) findBranchTime(ctx context.Context, record *wire.TimedRecord) (int64, error) {
+	mark := GetMark(record.Position)
+	if branchTime, isKnown := w.branchTimes[mark]; isKnown {
+		return branchTime, nil
+	}
+	branch, state := *w, *w.State
+	state.Position, state.Time = record.Position, time.UnixMicro(record.Time)
+	branch.State, branch.visit = &state, func(*wire.Record) error { return nil }
+	err := branch.visitRecords(ctx)
+	w.branchTimes[mark] = state.Time.UnixMicro()
+	return w.branchTimes[mark], err
+}
+
+// listNextRecords returns the earliest copy of each record that follows the state.
+func (w *logWalk) listNextRecords() (records []*wire.TimedRecord, damageErr error) {
 	for len(w.loaded) > 0 && w.loaded[0].last.LSN <= w.Position.LSN {
 		w.loaded = w.loaded[1:]
 	}
@@ -138,9 +174,11 @@ func (w *logWalk) findNextRecord() (next *wire.TimedRecord, damageErr error) {
 		if record.PreviousChecksum != w.Position.Checksum || record.Time > w.maxTime || w.manifest.hasLostRecord(run.timelineID, record.Time) {
 			continue
 		}
-		if next == nil || (record.Checksum == next.Checksum) == (record.Time < next.Time) {
-			next = record
+		if index := slices.IndexFunc(records, func(other *wire.TimedRecord) bool { return other.Checksum == record.Checksum }); index < 0 {
+			records = append(records, record)
+		} else if record.Time < records[index].Time {
+			records[index] = record
 		}
 	}
-	return next, damageErr
+	return records, damageErr
 }

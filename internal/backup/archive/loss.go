@@ -67,14 +67,15 @@ func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endT
 				return err
 			}
 		}
-		mark, entries, err := s.archive.skipEmptyForks(ctx, GetMark(point.Position), entries)
+		marks := s.archive.newMarkReader()
+		mark, entries, err := marks.skipEmptyForks(ctx, GetMark(point.Position), entries)
 		if err != nil {
 			return err
 		}
 		start := *point
 		start.Position.LSN, start.Position.Checksum = mark.LSN, mark.Checksum
-		finder := s.followToEnd(ctx, &start, entries)
-		tip.state.Position.LSN, tip.state.Position.Checksum, tip.state.Time, tip.forkTime = finder.mark.LSN, finder.mark.Checksum, finder.getEndTime(), findForkTime(entries)
+		finder := marks.followToEnd(ctx, &start, entries)
+		tip.state.Position.LSN, tip.state.Position.Checksum, tip.state.Time, tip.forkTime = finder.mark.LSN, finder.mark.Checksum, finder.getEndTime(), marks.findForkTime(ctx, entries)
 		if mark == GetMark(point.Position) {
 			tip.logEnd = logEnd{finder.mark.LSN, finder.maxTime}
 		}

@@ -336,22 +336,3 @@ func TestPruneFindsTheLossThatAnUnreadableManifestHasHiddenFromAPass(t *testing.
 		})
 	}
 }
-
-// `db resolve` can keep the rival of a logged commit, within one timeline.
-func TestKnownBugIntervalsFollowADiscardedCommit(t *testing.T) {
-	t.Parallel()
-	runLogTest(t, nil, func(f *logFixture) {
-		survivor := f.database
-		f.storeBundle(f.commitRecords(1))
-		f.database = survivor
-		f.storeBundle(f.commitRecords(3))
-		f.expectRestore(time.Now().Unix(), time.Now().Unix())
-		intervals, err := f.series.NewLogReader().ListIntervals(f.Context(), f.series, f.listPoints())
-		require.NoError(f, err)
-		var violation error
-		if intervals[len(intervals)-1].EndTime.Before(time.Now()) {
-			violation = errors.New("the intervals end before the newest restorable state")
-		}
-		knownbug.ExpectFailure(f, "backup list ends at a discarded commit", violation)
-	})
-}

@@ -1,0 +1,13 @@
+# The backup followed a discarded commit
+
+A model that fixed the backup listed that `backup list` ended at a commit that `db resolve` had discarded. Its unit tests then showed two more effects:
+
+- If `db resolve` kept the earlier of two logged commits, a restore took the later one, and so lacked every commit since.
+- A pass found a fork only between two timelines, and only if neither run was late. So a discarded commit got no notice, and neither did lost commits that had waited a minute for a service.
+
+The three readers of the log had three rules. A restore took the later record, the list took the first run, and a pass compared timelines.
+Now two records fork if their checksums differ at one LSN, and the branch that ends later counts. A restore applies that rule to the records up to its time, so the time in the notice still returns the discarded commit.
+
+**Cost.** After `db resolve` has discarded a logged commit, that database's prunes fail until `--discard-lost`, as after any loss. A restore reads the log after a fork twice. Lists, audits and passes read a run within which a repeated run ends.
+
+**Tests.** `TestReadersFollowTheKeptOneOfTwoCommits` and `TestLossOfLateRecordsIsFound`.
