@@ -8,6 +8,9 @@ A restore keeps deleted snapshots only for a database whose deletion is recorded
 The pass of a missing snapshot now looks at its database. It waits for a running delete, records the deletion of a missing database first, and fails if that does not count as deleted.
 Keeping every snapshot that was deleted after the last commit was rejected: an idle database would regain those that were deleted on purpose.
 
+If an application creates the name again before the restore, the snapshots count as deleted. A restore with an earlier `--at` returns them for the retention, and then reports their erasure.
+That was left, because the operator has deleted them; `TestReusedNameOfALostDatabaseKeepsItsSnapshotsForTheRetention` checks it.
+
 The wait for a running delete has no test.
 
 **Cost.** One more request to the nodes for each deleted snapshot, and a listing and a read if its database is missing. The snapshots of a database that may be lost stay as long as it does.

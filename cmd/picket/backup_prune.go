@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,18 +40,18 @@ func newBackupPruneCommand(flags *backupFlags) *cobra.Command {
 		Short: "Delete what no restore within the retention needs",
 		Long: `Delete the objects that no restore to a time within DURATION needs. The newest point of a database
 stays unless the database has been deleted for that long. It is safe beside a running service.
-It fails if the clocks of the storage and of the nodes contradict that of this machine.`,
+It fails if the clocks of the storage and of the nodes contradict that of this machine. Without either,
+DURATION counts from the newest point of the backup, and it fails if that keeps an expired point.`,
 		Example: "  picket backup prune s3://backups/picket --retain 7d",
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
 			if err := backups.CheckSupport(command.Context()); err != nil {
 				return err
 			}
-			now, err := backup.ConfirmTime(command.Context(), backups, flags.fetchNodeTimes)
-			if err != nil {
-				return err
+			cutoff, clockErr := backup.FindCutoff(command.Context(), backups, flags.fetchNodeTimes, retention)
+			if clockErr != nil && !errors.Is(clockErr, backup.ErrUnconfirmedClock) {
+				return clockErr
 			}
-			cutoff := now.Add(-retention)
 			regroupErr := backup.RegroupBundles(command.Context(), backups, archive.Regrouping{Cutoff: cutoff, ExpiryTime: cutoff})
 			results, err := mapSeries(command, backups, func(series archive.Series) pruneResult {
 				prune := series.Prune
@@ -63,7 +64,7 @@ It fails if the clocks of the storage and of the nodes contradict that of this m
 			if err != nil {
 				return err
 			}
-			results = slices.DeleteFunc(append(results, pruneResult{backupSubject: newBackupSubject("", regroupErr)}), func(result pruneResult) bool { return result == pruneResult{} })
+			results = slices.DeleteFunc(append(results, pruneResult{backupSubject: newBackupSubject("", errors.Join(clockErr, regroupErr))}), func(result pruneResult) bool { return result == pruneResult{} })
 			return printBackupResults(command, flags, results, func() error {
 				objectCount := 0
 				for _, result := range results {

@@ -43,7 +43,8 @@ func newBackupRestoreCommand(parent *backupFlags) *cobra.Command {
 Each database is verified, and then appears whole or not at all. Under its own name it also
 regains the snapshots that it had at that time. $TMPDIR needs room for twice the largest database.
 
---all skips the databases that already have their restored content, so repeat it to resume.
+--all restores up to 16 at a time, as far as their copies fit in a third of its free space.
+It skips the databases that already have their restored content, so repeat it to resume.
 --output needs no cluster.`,
 		Example: `  picket backup restore s3://backups/picket orders --at 2027-01-08T14:03:00Z --to orders-restored
   picket backup restore s3://backups/picket orders --output orders.db

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/internal/backup/archive"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 func confirmWithNodes(t *testing.T, times ...time.Time) (time.Time, error) {
@@ -43,11 +46,37 @@ func TestConfirmedTimeIsThatOfTheEarlierClock(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(confirmedTime), skew)
 }
 
-func TestKnownBugClockOfAPruneWithoutAClusterIsUnconfirmed(t *testing.T) {
+// emptySource is a database without blocks.
+type emptySource struct{ archive.Source }
+
+func (emptySource) GetPosition() wire.Position     { return wire.Position{LSN: 1, Exists: true} }
+func (emptySource) GetHistory() *placement.History { return &placement.History{} }
+func (emptySource) GetChecksumSeed() uint64        { return 0 }
+
+// A process cannot tell the sleep from a step of its clock.
+func TestRetentionCountsFromTheNewestPointWithoutAnotherClock(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if _, err := confirmWithNodes(t); err == nil {
-		violation = errors.New("no other clock has confirmed the time")
-	}
-	knownbug.ExpectFailure(t, "a prune of a directory trusts the local clock without a cluster", violation)
+	newTestCollector(t) // The channels of the shared compressors must not belong to the bubble.
+	synctest.Test(t, func(t *testing.T) {
+		const retention = time.Hour
+		c, _ := newTestCollector(t)
+		for range 2 {
+			time.Sleep(2 * retention)
+			writer, err := c.archive.GetSeries(testName).OpenWriter(t.Context())
+			require.NoError(t, err)
+			_, err = writer.AddState(t.Context(), testName, emptySource{}, true)
+			require.NoError(t, err)
+		}
+		pointTime := time.Now()
+		expectCutoff := func(expected time.Time, expectedErr error) {
+			cutoff, err := FindCutoff(t.Context(), c.archive, func(context.Context) ([]time.Time, error) { return nil, nil }, retention)
+			require.ErrorIs(t, err, expectedErr)
+			require.WithinDuration(t, expected, cutoff, 0)
+		}
+		expectCutoff(pointTime.Add(-retention), nil)
+		time.Sleep(retention / 2)
+		expectCutoff(pointTime.Add(archive.MaxClockSkew-retention), nil)
+		time.Sleep(retention)
+		expectCutoff(pointTime.Add(archive.MaxClockSkew-retention), ErrUnconfirmedClock)
+	})
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
@@ -35,13 +36,13 @@ func RegroupBundles(ctx context.Context, backups *archive.Archive, options archi
 
 // fetchCutoff returns the start of the retention. It ignores a forward step of the clock since the start of the service, which would expire the backup.
 func (s *Service) fetchCutoff(ctx context.Context) (time.Time, error) {
-	confirmedTime, err := s.copier.confirmTime(ctx)
-	return time.UnixMicro(min(confirmedTime.UnixMicro(), removeClockSteps(time.Now(), s.startTime).UnixMicro())).Add(-s.retention), err
+	cutoff, err := FindCutoff(ctx, s.copier.Archive, s.copier.Catalog.FetchNodeTimes, s.retention)
+	return time.UnixMicro(min(cutoff.UnixMicro(), removeClockSteps(time.Now(), s.startTime).Add(-s.retention).UnixMicro())), err
 }
 
 func (s *Service) regroupBundles(ctx context.Context, writer string, cutoff time.Time) {
 	expiryTime, err := s.fetchCutoff(ctx)
-	if err == nil {
+	if err == nil || errors.Is(err, ErrUnconfirmedClock) {
 		err = RegroupBundles(ctx, s.copier.Archive, archive.Regrouping{
 			Writer: writer, Cutoff: cutoff, ExpiryTime: expiryTime, AwaitTurn: s.regroupLimiter.Wait, ReportDamage: s.schedule.requirePoints,
 		})

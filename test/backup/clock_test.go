@@ -40,16 +40,7 @@ func TestClockThatTheNodesContradictAddsAndExpiresNothing(t *testing.T) {
 		s.runBackup("create")
 		s.executeAndClose("orders", statement)
 	}
-	proxies, configPath := s.StartMessageProxies()
-	for _, proxy := range proxies {
-		proxy.ObserveReplies(func(wire.Message) func(*wire.Reply) {
-			return func(reply *wire.Reply) {
-				if list, isList := reply.Body.(*wire.BackupServiceList); isList {
-					list.Time += clockOffset.Microseconds()
-				}
-			}
-		})
-	}
+	configPath := s.rewriteNodeTimes(func(microseconds int64) int64 { return microseconds + clockOffset.Microseconds() })
 	objects := s.listObjects()
 	s.expectError(wrongClockMessage, "create", "--config", configPath)
 	running := s.startService("--retain", "0s", "--config", configPath)
@@ -60,4 +51,36 @@ func TestClockThatTheNodesContradictAddsAndExpiresNothing(t *testing.T) {
 	objects = s.listObjects()
 	s.expectError(wrongClockMessage, "prune", "--retain", "0s", "--config", configPath)
 	require.Equal(t, objects, s.listObjects())
+}
+
+// The nodes hide their clocks, as those of release 0.3.0 do.
+func TestUnconfirmedClockExpiresNothing(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	for _, statement := range []string{createTable, insertRows(1)} {
+		s.executeAndClose("orders", statement)
+		s.runBackup("create")
+	}
+	configPath, objects := s.rewriteNodeTimes(func(int64) int64 { return 0 }), s.listObjects()
+	s.expectError("no other clock confirms", "prune", "--retain", "1us", "--config", configPath)
+	running := s.startService("--retain", "1us", "--config", configPath)
+	running.waitForMetric("failures", func(count float64) bool { return count >= 1 })
+	require.Subset(t, s.listObjects(), objects)
+	s.runBackup("prune", "--retain", "1us")
+	require.NotSubset(t, s.listObjects(), objects)
+}
+
+// rewriteNodeTimes returns the path of a configuration whose nodes report other clocks.
+func (s *site) rewriteNodeTimes(convertTime func(microseconds int64) int64) string {
+	proxies, configPath := s.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.ObserveReplies(func(wire.Message) func(*wire.Reply) {
+			return func(reply *wire.Reply) {
+				if list, isList := reply.Body.(*wire.BackupServiceList); isList {
+					list.Time = convertTime(list.Time)
+				}
+			}
+		})
+	}
+	return configPath
 }

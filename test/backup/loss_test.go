@@ -121,3 +121,23 @@ func TestDeletionOfADatabaseIsRecordedBeforeThoseOfItsSnapshots(t *testing.T) {
 	s.expectStatuses(s.runBackup("create", "--prefix", catalog.Reference{Name: "orders", Label: "nightly"}.GetLockName()), "orders@nightly deleted")
 	s.expectStatuses(s.runBackup("restore", "orders"), "orders restored", "orders@nightly restored")
 }
+
+// An application creates the name again between the deletion of a damaged database and its restore.
+func TestReusedNameOfALostDatabaseKeepsItsSnapshotsForTheRetention(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(10))
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	s.copyDisks("", ".saved")
+	s.runBackup("create")
+	s.copyDisks(".saved", "")
+	s.runBackup("create", "--prefix", catalog.Reference{Name: "orders", Label: "nightly"}.GetLockName())
+	flag := formatTimeFlag(time.Now())
+	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
+	s.executeAndClose("orders", createTable)
+	s.runBackup("create")
+	s.runBackup("prune", "--retain", "1h")
+	s.expectStatuses(s.runBackup("restore", "orders", "--overwrite", flag), "orders restored", "orders@nightly restored")
+	s.expectError("may have lost commits", "prune", "--retain", "0s")
+	s.expectError("has erased snapshots", "restore", "orders", "--overwrite", flag)
+}
