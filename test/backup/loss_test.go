@@ -94,9 +94,8 @@ func TestEmptiedClusterCannotWriteToItsBackup(t *testing.T) {
 	require.Equal(t, expected, s.hashDatabase("reopened"))
 }
 
-// As a damaged database does, this one gets no point between the loss and its deletion, but its snapshot does.
-func TestDatabaseThatDoesNotCountAsDeletedKeepsItsSnapshots(t *testing.T) {
-	t.Parallel()
+// startSiteAfterALoss gives "orders" no point after the loss, as a damaged database gets none, but its snapshot does.
+func startSiteAfterALoss(t *testing.T) *site {
 	s := startSite(t)
 	s.executeAndClose("orders", createTable, insertRows(10))
 	s.MustRunPicket("snapshot", "create", "orders", "nightly")
@@ -104,6 +103,12 @@ func TestDatabaseThatDoesNotCountAsDeletedKeepsItsSnapshots(t *testing.T) {
 	s.runBackup("create")
 	s.copyDisks(".saved", "")
 	s.expectStatuses(s.runBackup("create", "--prefix", catalog.Reference{Name: "orders", Label: "nightly"}.GetLockName()), "orders@nightly increment")
+	return s
+}
+
+func TestDatabaseThatDoesNotCountAsDeletedKeepsItsSnapshots(t *testing.T) {
+	t.Parallel()
+	s := startSiteAfterALoss(t)
 	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
 	s.expectError("the cluster may have lost it", "create")
 	s.runBackup("prune", "--retain", "0s")
@@ -125,13 +130,7 @@ func TestDeletionOfADatabaseIsRecordedBeforeThoseOfItsSnapshots(t *testing.T) {
 // An application creates the name again between the deletion of a damaged database and its restore.
 func TestReusedNameOfALostDatabaseKeepsItsSnapshotsForTheRetention(t *testing.T) {
 	t.Parallel()
-	s := startSite(t)
-	s.executeAndClose("orders", createTable, insertRows(10))
-	s.MustRunPicket("snapshot", "create", "orders", "nightly")
-	s.copyDisks("", ".saved")
-	s.runBackup("create")
-	s.copyDisks(".saved", "")
-	s.runBackup("create", "--prefix", catalog.Reference{Name: "orders", Label: "nightly"}.GetLockName())
+	s := startSiteAfterALoss(t)
 	flag := formatTimeFlag(time.Now())
 	s.MustRunPicket("db", "delete", "orders", "--with-snapshots")
 	s.executeAndClose("orders", createTable)
