@@ -37,7 +37,7 @@ var nodeFaults = []fault{
 	{"kill one or two nodes", func(i *injector) { i.killServers(i.chooseNodes(1 + rand.IntN(2))) }},
 	{"pause one or two nodes", func(i *injector) { i.pauseServers(i.chooseNodes(1 + rand.IntN(2))) }},
 	{"pause a majority of every group", func(i *injector) { i.pauseMajority(sleepDuringFault) }},
-	{"kill every server", func(i *injector) { i.killServers(slices.Concat(i.cluster.ListNodes(), i.cluster.ListMonitors())) }},
+	{"kill every server", func(i *injector) { i.killServers(listAllServers(i.cluster)) }},
 	{"wipe a node and a monitor", func(i *injector) { i.wipeServers(append(i.chooseNodes(1), i.chooseMonitor())) }},
 	{"roll back a node's disk", func(i *injector) { i.rollBackDisk(i.chooseNodes(1)[0]) }},
 	{"damage a node's files", (*injector).damageNode},

@@ -45,8 +45,14 @@ func getTimeScale() time.Duration { return cmp.Or(*timeScale, *lease) }
 // startFaultCluster starts the cluster that the flags describe, and its proxies.
 func startFaultCluster(t *testing.T, nodeCount int) (*harness.Cluster, *network) {
 	t.Helper()
-	cluster := harness.StartCluster(t, listClusterFlags(nodeCount,
-		"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s", "--lost-timeout", "4s")...)
+	return startFaultClusterWithProgram(t, harness.BuildPicket(t), nodeCount)
+}
+
+// startFaultClusterWithProgram is startFaultCluster with another build of the picket command, and further flags for it.
+func startFaultClusterWithProgram(t *testing.T, picketPath string, nodeCount int, flags ...string) (*harness.Cluster, *network) {
+	t.Helper()
+	flags = append([]string{"--stripe-size", *stripeSize, "--lease", lease.String(), "--down-timeout", "1s", "--promote-timeout", "3s", "--lost-timeout", "4s"}, flags...)
+	cluster := harness.StartClusterWithProgram(t, picketPath, listClusterFlags(nodeCount, flags...)...)
 	if *outputDirectory != "" {
 		t.Cleanup(func() { saveOutput(t, cluster) })
 	}
@@ -70,26 +76,36 @@ func TestPromisesUnderFaults(t *testing.T) {
 	})
 }
 
-// recordHistory completes options, and runs two writers per database during rounds of injectedFaults.
-func recordHistory(t *testing.T, cluster *harness.Cluster, network *network, injectedFaults []fault, options recorder.Options) (events []*history.Event, roundCount int) {
-	historyFile := createFile(t, cluster, "history.jsonl")
-	options.PythonPath, options.ExtensionPath, options.RowCount = harness.RequirePython(t), harness.BuildExtension(t), *rowCount
-	options.ConfigPaths, options.ErrorOutput = []string{cluster.ClientConfigPath, network.proxiedConfigPath}, createFile(t, cluster, "writers.log")
+// startRecorder completes options, and runs two writers per database until stopRecorder is called. waitForEvents
+// returns the history after its audit. historyName is that of a file in the cluster's directory.
+func startRecorder(t *testing.T, cluster *harness.Cluster, network *network, historyName string, options recorder.Options) (
+	historyRecorder *recorder.Recorder, stopRecorder func(), waitForEvents func() []*history.Event,
+) {
+	historyFile := createFile(t, cluster, historyName+".jsonl")
+	options.PythonPath, options.RowCount = harness.RequirePython(t), cmp.Or(options.RowCount, *rowCount)
+	options.ExtensionPath, options.ErrorOutput = cmp.Or(options.ExtensionPath, harness.BuildExtension(t)), createFile(t, cluster, historyName+"-writers.log")
+	options.ConfigPaths = []string{cluster.ClientConfigPath, network.proxiedConfigPath}
 	options.DatabasePrefix, options.WritersPerDatabase, options.Lease = "fault", 2, *lease
-	historyRecorder := recorder.New(historyFile, options)
-	ctx, stopWriters := context.WithCancel(t.Context())
+	historyRecorder = recorder.New(historyFile, options)
+	ctx, stopRecorder := context.WithCancel(t.Context())
 	recorderResult := make(chan error, 1)
 	go func() { recorderResult <- historyRecorder.Run(ctx) }()
+	return historyRecorder, stopRecorder, func() []*history.Event {
+		require.NoError(t, <-recorderResult)
+		events, err := history.LoadFiles(historyFile.Name())
+		require.NoError(t, err)
+		return events
+	}
+}
 
+// recordHistory runs startRecorder during rounds of injectedFaults.
+func recordHistory(t *testing.T, cluster *harness.Cluster, network *network, injectedFaults []fault, options recorder.Options) (events []*history.Event, roundCount int) {
+	historyRecorder, stopRecorder, waitForEvents := startRecorder(t, cluster, network, "history", options)
 	injector := &injector{t: t, cluster: cluster, network: network, recorder: historyRecorder}
 	roundCount = injector.runRounds(injectedFaults, *duration)
-	stopWriters()
-	require.NoError(t, <-recorderResult)
+	stopRecorder()
 	t.Logf("faults=%d", roundCount*len(injectedFaults))
-
-	events, err := history.LoadFiles(historyFile.Name())
-	require.NoError(t, err)
-	return events, roundCount
+	return waitForEvents(), roundCount
 }
 
 func checkHistory(t *testing.T, events []*history.Event, options history.Options) {
@@ -123,5 +139,6 @@ func createFile(t *testing.T, cluster *harness.Cluster, name string) *os.File {
 func saveOutput(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, os.MkdirAll(*outputDirectory, 0o755))
 	logPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*.log")) // The pattern is well-formed.
-	runCommand(t, "cp", slices.Concat(logPaths, []string{filepath.Join(cluster.Directory, "history.jsonl"), *outputDirectory})...)
+	historyPaths, _ := filepath.Glob(filepath.Join(cluster.Directory, "*.jsonl"))
+	runCommand(t, "cp", slices.Concat(logPaths, historyPaths, []string{*outputDirectory})...)
 }

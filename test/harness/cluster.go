@@ -103,6 +103,9 @@ func (c *Cluster) Start(flags ...string) {
 	c.MustRunPicket(append([]string{"cluster", "up", "--detach", "--dir", c.Directory}, flags...)...)
 }
 
+// SetProgram selects the build of the picket command for later commands, and so for the servers that Start starts.
+func (c *Cluster) SetProgram(picketPath string) { c.picketPath = picketPath }
+
 // Stop runs `picket cluster down`.
 func (c *Cluster) Stop() {
 	c.t.Helper()

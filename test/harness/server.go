@@ -59,6 +59,12 @@ func (s *Server) Kill() {
 	signalProcess(s.cluster.t, s.GetProcessID(), syscall.SIGKILL, "ZX")
 }
 
+// Terminate sends SIGTERM and waits until the process has closed its files.
+func (s *Server) Terminate() {
+	s.cluster.t.Helper()
+	signalProcess(s.cluster.t, s.GetProcessID(), syscall.SIGTERM, "ZX")
+}
+
 // Pause sends SIGSTOP and waits until the process has stopped.
 func (s *Server) Pause() {
 	s.cluster.t.Helper()
@@ -75,6 +81,17 @@ func (s *Server) Resume() {
 func (s *Server) Wipe() {
 	s.cluster.t.Helper()
 	require.NoError(s.cluster.t, os.RemoveAll(s.GetPath("")))
+}
+
+// RemoveWatermark deletes the shared memory of a server that is not running, as a boot of its machine does.
+func (s *Server) RemoveWatermark() {
+	s.cluster.t.Helper()
+	paths, _ := filepath.Glob("/dev/shm/picket-watermark-*") // The pattern is well-formed.
+	for _, path := range paths {
+		if content, err := os.ReadFile(path); err == nil && bytes.HasSuffix(content, []byte(s.GetPath(""))) {
+			require.NoError(s.cluster.t, os.Remove(path))
+		}
+	}
 }
 
 // GetDiskUsage returns the bytes that the server's data directory has allocated.

@@ -1,10 +1,8 @@
 package membership_test
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -14,14 +12,9 @@ import (
 )
 
 // removeWatermarks deletes the shared memory of the stopped nodes, as a boot of their machines does.
-func removeWatermarks(t *testing.T, cluster *harness.Cluster) {
-	t.Helper()
-	paths, err := filepath.Glob("/dev/shm/picket-*")
-	require.NoError(t, err)
-	for _, path := range paths {
-		if content, err := os.ReadFile(path); err == nil && bytes.Contains(content, []byte(cluster.Directory+"/")) {
-			require.NoError(t, os.Remove(path))
-		}
+func removeWatermarks(cluster *harness.Cluster) {
+	for _, node := range cluster.ListNodes() {
+		node.RemoveWatermark()
 	}
 }
 
@@ -51,7 +44,7 @@ func TestRunningProcessFollowsARestoreOfAllServers(t *testing.T) {
 			client.MustClose()
 			lostVersion := cluster.GetNode(0).FetchMap().Version
 			cluster.Stop()
-			removeWatermarks(t, cluster)
+			removeWatermarks(cluster)
 			for _, server := range servers {
 				server.Wipe()
 				require.NoError(t, os.Rename(server.GetPath(".copy"), server.GetPath("")))

@@ -31,6 +31,8 @@ const viewedDatabaseCount = 2
 // Options configure a Recorder.
 type Options struct {
 	PythonPath, ExtensionPath string
+	// DriverPath is that of harness.ClientPackage. With it, half of the processes use the Go driver.
+	DriverPath string
 	// PicketPath is that of the command. Without it, the run has no snapshots and no clones.
 	PicketPath string
 	// ConfigPaths are client configurations. Each writer process takes one at random.

@@ -48,6 +48,9 @@ func (r *Recorder) newCommand(ctx context.Context, path string, arguments ...str
 
 func (r *Recorder) newClientCommand(uris ...string) *exec.Cmd {
 	command := r.newCommand(context.Background(), r.options.PythonPath, append([]string{"-S", "-c", sqlclient.ExtensionScript, r.options.ExtensionPath}, uris...)...)
+	if r.options.DriverPath != "" && rand.IntN(2) == 0 {
+		command = r.newCommand(context.Background(), r.options.DriverPath, uris...)
+	}
 	command.Stderr = r.options.ErrorOutput
 	return command
 }

@@ -1,6 +1,8 @@
 // Command driverclient serves the protocol of package sqlclient with the Go driver.
 //
-// Usage: driverclient DATABASE
+// Usage: driverclient DATABASE [DATABASE...]
+//
+// The first database is served on standard input and output, and the others on sockets from descriptor 3 on.
 package main
 
 import (
@@ -9,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"os"
 
@@ -19,8 +22,16 @@ import (
 )
 
 func main() {
-	session := &session{dataSourceName: "file:" + os.Args[1]}
-	requests, responses := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	for index, database := range os.Args[2:] {
+		socket := os.NewFile(uintptr(3+index), database)
+		go serveRequests(database, socket, socket)
+	}
+	serveRequests(os.Args[1], os.Stdin, os.Stdout)
+}
+
+func serveRequests(database string, input io.Reader, output io.Writer) {
+	session := &session{dataSourceName: "file:" + database}
+	requests, responses := json.NewDecoder(input), json.NewEncoder(output)
 	for requests.More() {
 		var statements []string
 		if err := requests.Decode(&statements); err != nil {
