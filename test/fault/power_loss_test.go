@@ -59,7 +59,8 @@ func (d volatileDisks) cutPower(t *testing.T, servers []*harness.Server, lossPro
 	}
 }
 
-// The rounds end after a small commit, after one in chunks, and after the checkpoint of a close.
+// The rounds end after a small commit, after one in chunks, and after the checkpoint of a close. The first is repeated,
+// because a flush by the file system can hide a missing one.
 func TestPowerLossOfAllServersKeepsEveryCommit(t *testing.T) {
 	t.Parallel()
 	cluster := startDiskTestCluster(t, 5, "--lease", "2s")
@@ -68,7 +69,7 @@ func TestPowerLossOfAllServersKeepsEveryCommit(t *testing.T) {
 	for _, round := range []struct {
 		rowCount int
 		isClosed bool
-	}{{1, false}, {8 * rowsPerMegabyte, false}, {rowsPerMegabyte, true}} {
+	}{{1, false}, {1, false}, {1, false}, {8 * rowsPerMegabyte, false}, {rowsPerMegabyte, true}} {
 		writer := data.startClient()
 		require.NoError(t, data.appendRows(writer, round.rowCount))
 		if round.isClosed {
