@@ -91,6 +91,18 @@ func TestPoolSharesArrivalsAndVerifiesEachConnection(t *testing.T) {
 	}
 }
 
+// Every tenth commit has an unknown outcome, and half of those are stored.
+func TestPoolIsVerifiedAfterUnknownOutcomes(t *testing.T) {
+	t.Parallel()
+	fleetPath := buildPrograms(t, harness.BuildPatchedExtension(t, harness.Patch{
+		Path: "internal/client/volume/transaction.go", Function: "Commit", Declarations: "var commitCount int",
+		Statement: `if commitCount++; commitCount%10 == 0 { if commitCount%20 == 0 { _ = t.commitBlocks() }; t.Rollback(); return quorum.ErrUnknownOutcome }`,
+	}))
+	reports, _ := collectReports(t, fleetPath, "run pool --rows 100 --warmup 0s --duration 3s") // Errors fail the run.
+	require.NotEmpty(t, reports[0].Problems)
+	require.Equal(t, 1, reports[0].VerifiedCount)
+}
+
 func TestHostDetectsLostCommits(t *testing.T) {
 	t.Parallel()
 	fleetPath := buildPrograms(t, harness.BuildPatchedExtension(t, harness.Patch{

@@ -6,7 +6,7 @@
 
 #include "host.h"
 
-enum { PAYLOAD_SIZE = 200, MAX_ATTEMPT_COUNT = 3 };
+enum { MAX_ATTEMPT_COUNT = 3 };
 
 // It exceeds every key count, so multiplying by it permutes the keys.
 static const int64_t permutation_prime = 2654435761;
@@ -135,6 +135,27 @@ int64_t read_status_field(database *d, const char *label) {
     return value;
 }
 
+// The count of a pool includes the other connections' commits, so this looks for the failed one
+// itself.
+static bool resolve_pool_commit(database *d) {
+    ledger *l = d->ledger;
+    sqlite3_stmt *statement;
+    int code = sqlite3_prepare_v2(d->connection, d->commit_query, -1, &statement, NULL);
+    if (code == SQLITE_OK) {
+        sqlite3_bind_text(statement, 1, d->payload, PAYLOAD_SIZE, SQLITE_STATIC);
+        sqlite3_bind_int64(statement, 2, l->inherited_count);
+        code = sqlite3_step(statement);
+    }
+    bool has_row = check_code(d, d->commit_query, code, SQLITE_ROW);
+    if (has_row && sqlite3_column_int64(statement, 0) > 0) {
+        l->acknowledged = l->attempted;
+    } else if (has_row) {
+        l->attempted = l->acknowledged;
+    }
+    sqlite3_finalize(statement);
+    return has_row;
+}
+
 // The first call notes what earlier owners have left. A later one finds the outcome of a commit
 // that has failed.
 static bool update_commit_count(database *d) {
@@ -150,9 +171,7 @@ static bool update_commit_count(database *d) {
         l->inherited_count = count;
         l->open_time = read_time();
     } else if (d->pool != NULL) {
-        // count includes the other connections' commits. If a failed commit was stored, the
-        // verification fails, as the run does anyway after an error.
-        l->attempted = l->acknowledged;
+        return d->is_usable = resolve_pool_commit(d);
     } else if (count == l->attempted.values[COMMIT_COUNT]) {
         l->acknowledged = l->attempted;
     } else if (count == l->acknowledged.values[COMMIT_COUNT]) {
@@ -233,6 +252,7 @@ bool run_transaction(database *d, const task *t) {
         return false;
     }
     int64_t key = draw_key(d, t->key_weights);
+    d->payload[0] = '\0'; // No stored row has it.
     if (sqlite3_column_count(d->statements[0]) == 0) {
         d->ledger->attempted.values[COMMIT_COUNT]++;
         d->ledger->attempted.values[KEY_SUM] += key;
@@ -244,12 +264,12 @@ bool run_transaction(database *d, const task *t) {
             sqlite3_bind_int64(statement, 1, key);
         }
         if (parameter_count >= 2) {
-            unsigned char payload[PAYLOAD_SIZE];
             for (int offset = 0; offset < PAYLOAD_SIZE; offset++) {
-                payload[offset] = 'a' + draw_bits(&d->random_state) % 26;
+                d->payload[offset] = 'a' + draw_bits(&d->random_state) % 26;
             }
-            d->ledger->attempted.values[PAYLOAD_HASH_SUM] += hash_bytes(payload, PAYLOAD_SIZE);
-            sqlite3_bind_text(statement, 2, (char *)payload, PAYLOAD_SIZE, SQLITE_TRANSIENT);
+            d->ledger->attempted.values[PAYLOAD_HASH_SUM] +=
+                hash_bytes((unsigned char *)d->payload, PAYLOAD_SIZE);
+            sqlite3_bind_text(statement, 2, d->payload, PAYLOAD_SIZE, SQLITE_TRANSIENT);
         }
         if (!execute_statement(d, statement)) {
             return false;

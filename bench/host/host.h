@@ -11,7 +11,7 @@
 #include <stdint.h>
 #include <sys/queue.h>
 
-enum { MAX_STATEMENT_COUNT = 8, FAILURE_LATENCY = -1 };
+enum { MAX_STATEMENT_COUNT = 8, PAYLOAD_SIZE = 200, FAILURE_LATENCY = -1 };
 
 // The columns of totals_query.
 enum { COMMIT_COUNT, KEY_SUM, PAYLOAD_HASH_SUM, INVARIANT, TOTAL_COUNT };
@@ -66,7 +66,7 @@ typedef struct task {
 struct database {
     // transaction_script has a key as parameter 1, and a payload as parameter 2.
     const char *uri, *connection_script, *fill_script, *eviction_script, *transaction_script,
-        *totals_query, *count_query;
+        *totals_query, *count_query, *commit_query;
     int key_count;
     bool reopens;
     ledger *ledger;
@@ -75,6 +75,7 @@ struct database {
     sqlite3 *connection;
     sqlite3_stmt *statements[MAX_STATEMENT_COUNT];
     int statement_count;
+    char payload[PAYLOAD_SIZE]; // It is random, and so identifies the last transaction.
     char journal_mode[16];
     uint64_t random_state;
     bool is_usable; // False before the first open, and after an error.

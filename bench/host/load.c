@@ -124,5 +124,9 @@ bool generate_load(database *d, const task *t) {
             l->log_group = read_status_field(d, "\"log_group\":");
         }
     }
+    // The verification can decide only one unknown outcome.
+    if (d->pool != NULL && l->error_count > 0) {
+        (void)open_database(d, t);
+    }
     return true;
 }

@@ -1,7 +1,7 @@
 // Reads commands from standard input. A zero byte ends each field.
 //
 //   add SEED KEY_COUNT REOPENS URI CONNECTION_SCRIPT FILL_SCRIPT EVICTION_SCRIPT
-//       TRANSACTION_SCRIPT TOTALS_QUERY COUNT_QUERY
+//       TRANSACTION_SCRIPT TOTALS_QUERY COUNT_QUERY COMMIT_QUERY
 //   pool CONNECTION_COUNT
 //   collect
 //
@@ -105,6 +105,7 @@ static void add_database(void) {
     d->transaction_script = read_text();
     d->totals_query = read_text();
     d->count_query = read_text();
+    d->commit_query = read_text();
     databases[database_count++] = d;
     pthread_t thread;
     require_condition(pthread_create(&thread, NULL, run_thread, d) == 0, "cannot create a thread");

@@ -46,7 +46,7 @@ func listDatabaseFields(options *Options, uri string, seed uint64) []any {
 	}
 	return []any{
 		seed, keyCount, options.Workload == WorkloadReopen, uri, options.formatConnectionScript(), strings.Join(options.listPreloadScripts(), ";"),
-		options.formatEvictionScript(), strings.Join(statements, ";"), formatTotalsQuery(options), formatCountQuery(options),
+		options.formatEvictionScript(), strings.Join(statements, ";"), formatTotalsQuery(options), formatCountQuery(options), formatCommitQuery(options),
 	}
 }
 
@@ -56,6 +56,15 @@ func formatCountQuery(options *Options) string {
 		return fmt.Sprintf("SELECT sum(counter - %d) FROM account WHERE id < %d", counterBase, options.getWideStride())
 	}
 	return "SELECT max(rowid) FROM event"
+}
+
+// formatCommitQuery returns a query for the number of stored commits whose payload is parameter 1, among those after the
+// first parameter 2. The wide workload stores no payload, so a pool that has stored a failed commit is not verified.
+func formatCommitQuery(options *Options) string {
+	if options.Workload == WorkloadWide {
+		return "SELECT 0"
+	}
+	return "SELECT count(*) FROM event WHERE payload = ?1 AND rowid > ?2"
 }
 
 // formatTotalsQuery returns a query over every row. A commit adds to its four columns
