@@ -132,6 +132,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The erasure of one database's snapshot failed the restores of others](bug-backup-erasure-fails-other-restores.md)
 - [A deleted database stayed in the backup beyond the retention](bug-backup-erasure-is-late.md)
 - [The backup reported a loss for a database that was only opened](bug-backup-false-loss-notice.md)
+- [The backup followed a discarded commit](bug-backup-follows-discarded-commit.md)
 - [A killed backup service left a gap in each busy database](bug-backup-gap-after-kill.md)
 - [The gap after a large transaction stayed open for minutes](bug-backup-gap-after-large-transaction.md)
 - [A restart of the backup service left a gap in the log](bug-backup-gap-at-restart.md)
@@ -141,6 +142,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A lost log object looked like a gap](bug-backup-lost-log-object.md)
 - [The backup missed a loss of commits](bug-backup-misses-loss.md)
 - [One lost reply or unreadable object blocked restores and passes](bug-backup-one-fault-blocks-restores.md)
+- [Commits had late times after a partition from the backup service](bug-backup-partition-delays-times.md)
 - [A prune deleted data that restores needed](bug-backup-prune-deletes-needed-data.md)
 - [The repair of a damaged database dropped its snapshots](bug-backup-repair-drops-snapshots.md)
 - [Resent records had late times, and the list showed no gap](bug-backup-resent-records-are-late.md)
@@ -155,6 +157,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One bad sector kept deleted rows in a node's log](bug-bad-sector-blocks-erasure.md)
 - [One bad sector kept a node from starting](bug-bad-sector-prevents-start.md)
 - [One bad sector in a table page filled a node's disk](bug-bad-table-sector-fills-disk.md)
+- [The benchmark could not verify a pool after an outage](bug-benchmark-cannot-verify-pools.md)
 - [The benchmark's verification failed correct pools](bug-benchmark-fails-correct-pools.md)
 - [Chosen rows made a block unreadable after a crash](bug-block-of-uncertain-version.md)
 - [After one SQLITE_BUSY, later writes succeeded and were never stored](bug-blocked-write-defers-commits.md)
@@ -364,6 +367,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A new member that lost its disk lost acknowledged commits](bug-successor-loses-its-disk.md)
 - [An owner read lost commits beside clients of the restored state](bug-survivor-reads-beside-restored-state.md)
 - [`takeover=1` had no effect with `lock_timeout=0`](bug-takeover-ignored-without-lock-timeout.md)
+- [The fault tests could not see a missing flush](bug-tests-keep-unflushed-writes.md)
 - [A worker in another time namespace read stale rows](bug-time-namespace-stale-read.md)
 - [Exports, clones and snapshots contained rows that `secure_delete` had deleted](bug-truncated-pages-keep-deleted-rows.md)
 - [One tenant's requests crashed the nodes, or stopped other tenants for good](bug-unchecked-request-fields.md)
