@@ -160,6 +160,8 @@ type Conn struct {
 	hasFailedTransaction bool
 	// hasFailedBatch says that a failed call has begun the open transaction, if there is one.
 	hasFailedBatch bool
+	// wasBorrowedInTransaction says that a transaction was open when the pool last lent the connection.
+	wasBorrowedInTransaction bool
 	// expectsRollback lasts from the driver's rollback of that transaction to the next call, which may be the program's.
 	expectsRollback bool
 	// transaction is that of the open sql.Tx, or nil.
@@ -184,6 +186,7 @@ func (c *Conn) IsValid() bool {
 	if c.isClosed() || c.database != nil && c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
 		return false
 	}
+	c.hasFailedBatch = c.hasFailedBatch || c.hasAbandonedTransaction()
 	c.endFailedBatch()
 	if c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit(); c.hasFailedTransaction {
 		return false
@@ -207,6 +210,7 @@ func (c *Conn) ResetSession(ctx context.Context) error {
 	if !c.IsValid() {
 		return driver.ErrBadConn
 	}
+	c.wasBorrowedInTransaction = !c.AutoCommit()
 	return nil
 }
 

@@ -18,7 +18,7 @@ import (
 // interruptInterval is the time between two interrupts of one write. SQLite ignores one that precedes the first step.
 const interruptInterval = 10 * time.Millisecond
 
-// maxCallerCount exceeds the number of frames from isInQueryRow to a method of database/sql.
+// maxCallerCount exceeds the number of frames from isCalledByMethod to a method of database/sql.
 const maxCallerCount = 48
 
 // finalReadTimeout bounds the first step of a read that follows the commit of its batch and the end of its context.
@@ -176,13 +176,16 @@ func (c *Conn) checkResultDelivery(ctx context.Context, rows driver.Rows) (drive
 
 // isInQueryRow reports whether a QueryRowContext of database/sql has called the driver. Its Scan would return the
 // error of an ended context, whereas the success of QueryContext shows the commit.
-func isInQueryRow() bool {
+func isInQueryRow() bool { return isCalledByMethod(".QueryRowContext") }
+
+// isCalledByMethod reports whether the caller is within a method of database/sql whose name ends with suffix.
+func isCalledByMethod(suffix string) bool {
 	var addresses [maxCallerCount]uintptr
 	frames := runtime.CallersFrames(addresses[:runtime.Callers(0, addresses[:])])
 	for hasMore := true; hasMore; {
 		var frame runtime.Frame
 		frame, hasMore = frames.Next()
-		if strings.HasPrefix(frame.Function, "database/sql.") && strings.HasSuffix(frame.Function, ".QueryRowContext") {
+		if strings.HasPrefix(frame.Function, "database/sql.") && strings.HasSuffix(frame.Function, suffix) {
 			return true
 		}
 	}

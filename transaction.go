@@ -9,10 +9,11 @@ import (
 	"github.com/mattn/go-sqlite3"
 )
 
-// The driver keeps two invariants, so that no write succeeds in another transaction than its caller assumes:
+// The driver keeps three invariants, so that no write succeeds in another transaction than its caller assumes:
 //
 //   - A transaction that a failed call has begun ends before the pool reuses its connection, and after SQLITE_IOERR
 //     at once. A ROLLBACK directly after that still succeeds. The holder of an sql.Conn can continue it, as on a local file.
+//   - A transaction that the holder of an sql.Conn has begun ends with that sql.Conn.
 //   - If an error has rolled back the transaction of an sql.Tx, its statements and its Commit fail.
 
 var errTransactionAborted = addResultCode(errors.New("picket: an earlier error has rolled back the transaction, expected Rollback"), int(sqlite3.ErrAbortRollback))
@@ -95,6 +96,12 @@ func (t *transaction) recordSuccess() {
 	if t != nil {
 		t.isEndedByProgram = t.connection.AutoCommit()
 	}
+}
+
+// hasAbandonedTransaction reports whether the Close of an sql.Conn is returning c to the pool in a transaction that its
+// holder has begun. A program with one connection can continue any other transaction in its next call of the sql.DB.
+func (c *Conn) hasAbandonedTransaction() bool {
+	return !c.wasBorrowedInTransaction && !c.AutoCommit() && isCalledByMethod(".(*Conn).Close")
 }
 
 // endFailedBatch leaves hasFailedTransaction set if the rollback fails. The next statement then repeats the attempt.

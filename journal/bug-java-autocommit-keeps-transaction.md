@@ -31,13 +31,7 @@ A second model broke the first version of that rule: it split the text at each s
 
 ## What remains
 
-That model also showed the same loss wherever a program begins a transaction in SQL, fails, and returns the connection to a pool without a `ROLLBACK`: `executeBatch`, a batch of `SAVEPOINT` and `RELEASE`, PHP's persistent connections, and `executescript` under Django. A local file behaves alike.
-
-- Across calls, SQLite gets the same calls from a program that continues its transaction and from the pool's next borrower. A rollback would break the first.
-- After a failed batch of savepoints, a correct program runs `ROLLBACK TO`, which a rollback would make fail.
-- Not tried: the rule for one call with `BEGIN` and `COMMIT` in PHP's `exec` and Python's `executescript`, and a rollback at the end of a PHP request.
-
-`TestKnownBugPoolLendsAnOpenTransaction` shows the first.
+That model also showed the same loss wherever a program begins a transaction in SQL, fails, and returns the connection to a pool without a `ROLLBACK`. That has [its own fix](bug-pool-lends-open-transaction.md).
 
 ## Cost
 

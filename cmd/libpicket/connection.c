@@ -11,10 +11,6 @@
 #include "register.h"
 #include "shell.h"
 
-typedef void sql_function(void *context, int argument_count, void **arguments);
-typedef int create_function_routine(sqlite3 *, const char *name, int argument_count, int encoding,
-                                    void *user_data, sql_function *, void *step, void *final,
-                                    void (*destroy)(void *));
 typedef void result_text_routine(void *context, const char *text, int size, void (*free)(void *));
 typedef int compileoption_used_routine(const char *option);
 

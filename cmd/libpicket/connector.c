@@ -115,6 +115,12 @@ bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots) {
            picket_is_ending_statement(slots) && picket_has_database(connection, slots);
 }
 
+bool picket_end_abandoned_transaction(sqlite3 *connection, const abi_function *slots) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    return sqlite.get_autocommit(connection) || !picket_has_database(connection, slots) ||
+           sqlite.exec(connection, "ROLLBACK", NULL, NULL, NULL) == ABI_OK;
+}
+
 void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots,
                               void (*hook)(void *)) {
     ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(connection, hook,

@@ -41,6 +41,10 @@ bool picket_is_ending_statement(const abi_function *slots);
 // sqlite3_reset or sqlite3_finalize.
 bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots);
 
+// Rolls back the open transaction of connection, if that has a Picket database. Its user has gone.
+// Returns false if the rollback fails.
+bool picket_end_abandoned_transaction(sqlite3 *connection, const abi_function *slots);
+
 // Sets a flag of this thread, by which a hook signals a wrapper, and returns its previous value.
 bool picket_swap_thread_flag(bool value);
 

@@ -10,34 +10,15 @@
 #include "failure.h"
 #include "host.h"
 #include "java_batch.h"
+#include "java_pool.h"
 #include "jni_calls.h"
 #include "revoked_write.h"
 #include "statement_kind.h"
 
-enum { MAX_FRAME_COUNT = 16, LOCAL_REFERENCE_CAPACITY = 512 };
-
 bool picket_is_java_host(void) { return FIND_HOST_SYMBOL("JNI_GetCreatedJavaVMs") != NULL; }
 
-// Returns an array of this thread's frames with their local variables, from Java 9 on.
-static void *get_frames(jni_interface environment) {
-    void *walker = call_factory(environment, "java/lang/LiveStackFrame", "getStackWalker",
-                                "()Ljava/lang/StackWalker;");
-    void *builder = call_factory(environment, "java/util/stream/Stream", "builder",
-                                 "()Ljava/util/stream/Stream$Builder;");
-    void *method = find_method(environment, walker, "forEach", "(Ljava/util/function/Consumer;)V");
-    if (method != NULL) {
-        CALL_JNI(void, CALL_VOID_METHOD_INDEX, void *, void *, ...)
-        (environment, walker, method, builder);
-    }
-    return call_getter(environment,
-                       call_getter(environment, builder, "build", "()Ljava/util/stream/Stream;"),
-                       "toArray", "()[Ljava/lang/Object;");
-}
-
 static bool is_connector_frame(jni_interface environment, void *frame) {
-    void *prefix = CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, "org.sqlite.");
-    void *name = call_getter(environment, frame, "getClassName", "()Ljava/lang/String;");
-    return call_predicate(environment, name, "startsWith", "(Ljava/lang/String;)Z", prefix);
+    return is_frame_of(environment, frame, "org.sqlite.");
 }
 
 // Returns the configuration of the calling SQLiteConnection, and the innermost frame that refers to
@@ -46,7 +27,7 @@ static void *find_connection_config(jni_interface environment, void **frame) {
     void *connection_class = find_class(environment, "org/sqlite/SQLiteConnection");
     void *statement_class = find_class(environment, "org/sqlite/core/CoreStatement");
     void *frames = get_frames(environment);
-    for (int depth = 0; depth < get_length(environment, frames) && depth < MAX_FRAME_COUNT;
+    for (int depth = 0; depth < get_length(environment, frames) && depth < MAX_JAVA_FRAME_COUNT;
          depth++) {
         *frame = get_element(environment, frames, depth);
         if (!is_connector_frame(environment, *frame)) {
@@ -121,7 +102,7 @@ static bool is_ensuring_autocommit(jni_interface environment, void *config, void
     void *frames = get_frames(environment);
     for (int depth = 0; depth < get_length(environment, frames); depth++) {
         frame = get_element(environment, frames, depth);
-        if (depth == MAX_FRAME_COUNT || !is_connector_frame(environment, frame)) {
+        if (depth == MAX_JAVA_FRAME_COUNT || !is_connector_frame(environment, frame)) {
             break;
         } else if (is_method(environment, frame, "ensureAutoCommit")) {
             return true;
@@ -132,10 +113,8 @@ static bool is_ensuring_autocommit(jni_interface environment, void *config, void
 
 static void throw_dropped_commit(void) {
     jni_interface environment = get_environment();
-    void *class = environment != NULL ? find_class(environment, "java/sql/SQLException") : NULL;
-    if (class != NULL) { // Otherwise another exception is pending.
-        CALL_JNI(int, THROW_NEW_INDEX, void *, const char *)
-        (environment, class, DROPPED_COMMIT_MESSAGE);
+    if (environment != NULL) {
+        throw_sql_exception(environment, DROPPED_COMMIT_MESSAGE);
     }
 }
 
@@ -154,11 +133,13 @@ static int handle_statement_end(unsigned event, void *context, void *statement, 
                visit_connection_config(is_ensuring_autocommit)) {
         picket_revoke_pending_writes(connection, slots); // One of them has prevented the COMMIT.
     }
+    picket_record_borrower(slots, statement);
     return 0;
 }
 
 static void handle_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    picket_forget_borrower(connection);
     picket_record_rollback(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, connection);
     if (picket_is_dropped_commit(connection, slots)) {
         throw_dropped_commit();
@@ -166,6 +147,7 @@ static void handle_rollback(void *connection) {
 }
 
 void picket_watch_java_connection(sqlite3 *connection, const abi_function *slots) {
+    picket_forget_borrower(connection); // A closed connection may have had this address.
     picket_set_rollback_hook(connection, slots, handle_rollback);
     picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, handle_statement_end);
     picket_wrap_java_batches(slots);

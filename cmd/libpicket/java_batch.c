@@ -2,7 +2,8 @@
 // the transactions of setAutoCommit, and would lend the connection to a borrower that never
 // commits.
 //
-// No callback of SQLite reports the failure of sqlite3_exec, so this wraps the native method.
+// No callback of SQLite reports the failure of sqlite3_exec, so this wraps the native method. It
+// also wraps that of sqlite3_prepare, because both must first apply the rule of java_pool.c.
 #define _GNU_SOURCE
 #include "java_batch.h"
 
@@ -14,15 +15,18 @@
 #include "caller.h"
 #include "connection.h"
 #include "failure.h"
+#include "java_pool.h"
 #include "jni_calls.h"
 #include "statement_kind.h"
 
 typedef int exec_method(jni_interface environment, void *database, void *sql);
+typedef int64_t prepare_method(jni_interface environment, void *database, void *sql);
 
 // Each class loader can have its own copy of sqlite-jdbc.
 typedef struct wrapped_class {
     void *class, *pointer_field;
     exec_method *exec;
+    prepare_method *prepare;
     const abi_function *slots;
     struct wrapped_class *next;
 } wrapped_class;
@@ -58,19 +62,46 @@ static bool has_commit(jni_interface environment, const abi_function *slots, voi
     return is_found;
 }
 
-// The method is synchronized, as are all others that use the connection.
-static int execute_batch(jni_interface environment, void *database, void *sql) {
+static wrapped_class *find_wrapped_class(jni_interface environment, void *database) {
     wrapped_class *wrapped = first_class;
     while (!is_instance(environment, database, wrapped->class)) {
         wrapped = wrapped->next;
     }
+    return wrapped;
+}
+
+// Returns NULL after the close.
+static sqlite3 *get_handle(jni_interface environment, wrapped_class *wrapped, void *database) {
+    return (sqlite3 *)(intptr_t)CALL_JNI(int64_t, GET_LONG_FIELD_INDEX, void *,
+                                         void *)(environment, database, wrapped->pointer_field);
+}
+
+// These two methods are synchronized, as are all others that use the connection.
+static int64_t prepare_statement(jni_interface environment, void *database, void *sql) {
+    wrapped_class *wrapped = find_wrapped_class(environment, database);
+    sqlite3 *connection = get_handle(environment, wrapped, database);
+    int64_t statement = picket_check_borrower(environment, connection, wrapped->slots)
+                            ? wrapped->prepare(environment, database, sql)
+                            : 0;
+    if (has_exception(environment)) {
+        picket_record_borrower_work(connection);
+    }
+    return statement;
+}
+
+static int execute_batch(jni_interface environment, void *database, void *sql) {
+    wrapped_class *wrapped = find_wrapped_class(environment, database);
     const abi_function *slots = wrapped->slots;
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    sqlite3 *connection =
-        (sqlite3 *)(intptr_t)CALL_JNI(int64_t, GET_LONG_FIELD_INDEX, void *,
-                                      void *)(environment, database, wrapped->pointer_field);
+    sqlite3 *connection = get_handle(environment, wrapped, database);
+    if (!picket_check_borrower(environment, connection, slots)) {
+        return ABI_ERROR;
+    }
     bool was_autocommit = connection != NULL && sqlite.get_autocommit(connection);
     int code = wrapped->exec(environment, database, sql);
+    if (has_exception(environment)) {
+        picket_record_borrower_work(connection);
+    }
     if (was_autocommit && has_exception(environment) && !sqlite.get_autocommit(connection)) {
         void *exception =
             ((void *(*)(jni_interface))(*environment)[EXCEPTION_OCCURRED_INDEX])(environment);
@@ -84,30 +115,30 @@ static int execute_batch(jni_interface environment, void *database, void *sql) {
     return code;
 }
 
-// Returns NULL unless the shared object that contains address has the method.
-static exec_method *find_exec_method(const void *address) {
+// Sets the methods of wrapped, if the shared object that contains address has both.
+static bool find_methods(wrapped_class *wrapped, const void *address) {
     Dl_info location;
     void *library = address != NULL && dladdr(address, &location) != 0
                         ? dlopen(location.dli_fname, RTLD_LAZY | RTLD_NOLOAD)
                         : NULL;
-    exec_method *method = NULL;
-    if (library != NULL) {
-        method = (exec_method *)dlsym(library, "Java_org_sqlite_core_NativeDB__1exec_1utf8");
-        dlclose(library);
+    if (library == NULL) {
+        return false;
     }
-    return method;
+    wrapped->exec = (exec_method *)dlsym(library, "Java_org_sqlite_core_NativeDB__1exec_1utf8");
+    wrapped->prepare =
+        (prepare_method *)dlsym(library, "Java_org_sqlite_core_NativeDB_prepare_1utf8");
+    dlclose(library);
+    return wrapped->exec != NULL && wrapped->prepare != NULL;
 }
 
 // The connector's library contains SQLite, or calls it.
 static void wrap_class(jni_interface environment, void *class, const abi_function *slots) {
-    wrapped_class candidate = {.exec = find_exec_method((const void *)slots[SLOT_exec]),
-                               .slots = slots};
-    if (candidate.exec == NULL) {
-        candidate.exec = find_exec_method(picket_find_external_caller(slots));
-    }
+    wrapped_class candidate = {.slots = slots};
+    bool has_methods = find_methods(&candidate, (const void *)slots[SLOT_exec]) ||
+                       find_methods(&candidate, picket_find_external_caller(slots));
     candidate.pointer_field = CALL_JNI(void *, GET_FIELD_ID_INDEX, void *, const char *,
                                        const char *)(environment, class, "pointer", "J");
-    if (candidate.exec == NULL || candidate.pointer_field == NULL) {
+    if (!has_methods || candidate.pointer_field == NULL) {
         return;
     }
     candidate.class = CALL_JNI(void *, NEW_GLOBAL_REF_INDEX, void *)(environment, class);
@@ -116,9 +147,10 @@ static void wrap_class(jni_interface environment, void *class, const abi_functio
         *wrapped = candidate;
         while (!atomic_compare_exchange_weak(&first_class, &wrapped->next, wrapped)) {
         }
-        const void *method[] = {"_exec_utf8", "([B)I", (const void *)execute_batch};
+        const void *methods[][3] = {{"_exec_utf8", "([B)I", (const void *)execute_batch},
+                                    {"prepare_utf8", "([B)J", (const void *)prepare_statement}};
         CALL_JNI(int, REGISTER_NATIVES_INDEX, void *, const void *, int)
-        (environment, class, method, 1);
+        (environment, class, methods, COUNT(methods));
     }
 }
 

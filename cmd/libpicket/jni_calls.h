@@ -21,6 +21,7 @@ enum {
     PUSH_LOCAL_FRAME_INDEX = 19,
     POP_LOCAL_FRAME_INDEX = 20,
     NEW_GLOBAL_REF_INDEX = 21,
+    DELETE_GLOBAL_REF_INDEX = 22,
     IS_SAME_OBJECT_INDEX = 24,
     GET_OBJECT_CLASS_INDEX = 31,
     IS_INSTANCE_OF_INDEX = 32,
@@ -39,6 +40,8 @@ enum {
     REGISTER_NATIVES_INDEX = 215,
     EXCEPTION_CHECK_INDEX = 228,
 };
+
+enum { MAX_JAVA_FRAME_COUNT = 16, LOCAL_REFERENCE_CAPACITY = 512 };
 
 #define CALL_JNI(result, index, ...) ((result(*)(jni_interface, __VA_ARGS__))(*environment)[index])
 
@@ -123,6 +126,37 @@ static inline bool is_instance(jni_interface environment, void *object, void *cl
     return object != NULL && class != NULL &&
            CALL_JNI(unsigned char, IS_INSTANCE_OF_INDEX, void *, void *)(environment, object,
                                                                          class);
+}
+
+// Returns an array of this thread's frames with their local variables, from Java 9 on.
+static inline void *get_frames(jni_interface environment) {
+    void *walker = call_factory(environment, "java/lang/LiveStackFrame", "getStackWalker",
+                                "()Ljava/lang/StackWalker;");
+    void *builder = call_factory(environment, "java/util/stream/Stream", "builder",
+                                 "()Ljava/util/stream/Stream$Builder;");
+    void *method = find_method(environment, walker, "forEach", "(Ljava/util/function/Consumer;)V");
+    if (method != NULL) {
+        CALL_JNI(void, CALL_VOID_METHOD_INDEX, void *, void *, ...)
+        (environment, walker, method, builder);
+    }
+    return call_getter(environment,
+                       call_getter(environment, builder, "build", "()Ljava/util/stream/Stream;"),
+                       "toArray", "()[Ljava/lang/Object;");
+}
+
+static inline bool is_frame_of(jni_interface environment, void *frame, const char *package_prefix) {
+    void *prefix =
+        CALL_JNI(void *, NEW_STRING_UTF_INDEX, const char *)(environment, package_prefix);
+    void *name = call_getter(environment, frame, "getClassName", "()Ljava/lang/String;");
+    return call_predicate(environment, name, "startsWith", "(Ljava/lang/String;)Z", prefix);
+}
+
+// It keeps a pending exception.
+static inline void throw_sql_exception(jni_interface environment, const char *message) {
+    void *class = find_class(environment, "java/sql/SQLException");
+    if (class != NULL) {
+        CALL_JNI(int, THROW_NEW_INDEX, void *, const char *)(environment, class, message);
+    }
 }
 
 #endif

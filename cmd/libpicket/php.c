@@ -13,6 +13,7 @@
 #include "connector.h"
 #include "failure.h"
 #include "host.h"
+#include "php_request.h"
 
 // These have the layout of PHP 8.
 typedef struct {
@@ -174,4 +175,5 @@ void picket_watch_php_connection(sqlite3 *connection, const abi_function *slots)
     pthread_once(&once, install_executor);
     picket_set_rollback_hook(connection, slots, handle_rollback);
     watch_statements(connection, slots);
+    picket_watch_php_requests(connection, slots);
 }

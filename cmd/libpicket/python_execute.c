@@ -2,6 +2,7 @@
 #include "python_execute.h"
 
 #include "python_commit.h"
+#include "python_django.h"
 #include "python_lock.h"
 #include "python_object.h"
 #include "python_rows.h"
@@ -47,6 +48,7 @@ static bool check_unreported_failure(void *connection) {
 }
 
 bool picket_begin_statement(void *connection, const char *sql, python_call *outer_call) {
+    picket_watch_django_requests(sql);
     if (!picket_begin_write(connection, true, outer_call)) {
         return false;
     }

@@ -42,17 +42,19 @@ func buildJavaCommand(t *testing.T, arguments ...string) []string {
 func TestKnownBugPoolLendsAnOpenTransaction(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
-	creator := openConnection(t, cluster, "orders")
-	creator.executeStatements(createItems)
-	creator.close()
-	command := buildJavaCommand(t, harness.BuildExtension(t), "file:orders?vfs=picket", "abandon")
-	rowCount := harness.MustRunCommand(t, cluster.NewCommand(command[0], command[1:]...))
-	require.Contains(t, []string{"0", "1"}, rowCount)
-	var violation error
-	if rowCount == "0" {
-		violation = errors.New("the write has returned without a commit")
-	}
-	knownbug.ExpectFailure(t, "a pool's next borrower writes in a transaction that the last one has left open", violation)
+	runForEach(t, []string{"BEGIN", "setSavepoint"}, func(t *testing.T, method string) {
+		creator := openConnection(t, cluster, method)
+		creator.executeStatements(createItems)
+		creator.close()
+		command := buildJavaCommand(t, harness.BuildExtension(t), "file:"+method+"?vfs=picket", method)
+		rowCount := harness.MustRunCommand(t, cluster.NewCommand(command[0], command[1:]...))
+		require.Contains(t, []string{"0", "1"}, rowCount)
+		var violation error
+		if rowCount == "0" {
+			violation = errors.New("the write has returned without a commit")
+		}
+		knownbug.ExpectFailure(t, "a pool's next borrower writes in a transaction that the last one has left open", violation)
+	})
 }
 
 // Each program opens its database as the manual shows, and checks the errors of its calls.

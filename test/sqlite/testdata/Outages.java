@@ -1,5 +1,5 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI [abandon]
+// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint]
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,19 +152,60 @@ public class Outages {
         }
     }
 
+    // The loop makes the JVM compile the pool's methods.
+    static void checkAbandonedTransactions(String url) throws Exception {
+        try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
+            pool.setJdbcUrl(url);
+            pool.setMaximumPoolSize(1);
+            String insert = "INSERT INTO item VALUES (7, 'failed')";
+            for (int roundCount : new int[] {1, 300}) {
+                for (String[] statements : new String[][] {{"BEGIN", "bad"}, {"begin;", insert, insert}, {"SAVEPOINT batch", insert, "bad"}}) {
+                    for (int round = 0; round < roundCount; round++) {
+                        try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+                            for (String sql : statements) {
+                                statement.addBatch(sql);
+                            }
+                            expectFailure(statement::executeBatch);
+                        }
+                    }
+                    checkAutocommitWrite(pool, other);
+                }
+            }
+            runAsBorrower(pool, "SAVEPOINT batch; " + insert);
+            try (var connection = pool.getConnection()) {
+                connection.setAutoCommit(false);
+                insertItem(connection, "rolled back");
+                connection.rollback();
+            }
+            checkAutocommitWrite(pool, other);
+            // This program borrows the connection for each statement of its transaction.
+            for (String sql : new String[] {"BEGIN", insert, "SELECT 1", "ROLLBACK"}) {
+                runAsBorrower(pool, sql);
+            }
+        }
+    }
+
+    static void runAsBorrower(HikariDataSource pool, String sql) throws SQLException {
+        try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
+            statement.executeUpdate(sql);
+        }
+    }
+
     // Prints how many rows a write has stored at its return, after another borrower has left a transaction open.
-    static void writeAfterAbandonedTransaction(String url) throws Exception {
+    static void writeAfterAbandonedTransaction(String url, String method) throws Exception {
         try (var other = DriverManager.getConnection(url); var query = other.createStatement(); var pool = new HikariDataSource()) {
             pool.setJdbcUrl(url);
             pool.setMaximumPoolSize(1);
-            try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
-                statement.execute("BEGIN");
-                expectFailure(() -> statement.execute("DELETE FROM missing"));
+            if (method.equals("BEGIN")) {
+                runAsBorrower(pool, "BEGIN");
+            } else {
+                try (var connection = pool.getConnection()) {
+                    connection.setSavepoint();
+                    insertItem(connection, "failed");
+                }
             }
-            try (var connection = pool.getConnection()) {
-                insertItem(connection, "later");
-                System.out.println(query.executeQuery("SELECT count(*) FROM item WHERE value = 'later'").getInt(1));
-            }
+            runAsBorrower(pool, "INSERT INTO item(value) VALUES ('later')");
+            System.out.println(query.executeQuery("SELECT count(*) FROM item WHERE value = 'later'").getInt(1));
         }
     }
 
@@ -219,9 +260,10 @@ public class Outages {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
         }
         if (arguments.length > 2) {
-            writeAfterAbandonedTransaction("jdbc:sqlite:" + arguments[1]);
+            writeAfterAbandonedTransaction("jdbc:sqlite:" + arguments[1], arguments[2]);
             return;
         }
+        checkAbandonedTransactions("jdbc:sqlite:" + arguments[1]);
         checkFailedBatches("jdbc:sqlite:" + arguments[1]);
         checkFailedFinalCommit("jdbc:sqlite:" + arguments[1]);
         checkStatementBesideUnreadRows("jdbc:sqlite:" + arguments[1]);

@@ -1,0 +1,58 @@
+// No transaction that SQL has begun on a connection with a Picket database outlasts its Django
+// request. Django knows only those of atomic() and set_autocommit(), and with CONN_MAX_AGE the next
+// request's writes would join any other.
+//
+// Django calls the wrapped method before and after each request, and may close the connection in
+// it. So no correct program has a transaction there.
+#define _GNU_SOURCE
+#include "python_django.h"
+
+#include "python_connection.h"
+#include "python_object.h"
+#include "statement_kind.h"
+
+static const char wrap_method_script[] =
+    "import sqlite3\n"
+    "original = backend.DatabaseWrapper.close_if_unusable_or_obsolete\n"
+    "def close_if_unusable_or_obsolete(self):\n"
+    "    original(self)\n"
+    "    if (isinstance(self.connection, sqlite3.Connection) and self.autocommit\n"
+    "            and not self.in_atomic_block and has_transaction(self.connection)):\n"
+    "        self.connection.rollback()\n"
+    "backend.DatabaseWrapper.close_if_unusable_or_obsolete = close_if_unusable_or_obsolete\n"
+    "backend.is_wrapped_by_picket = True\n";
+
+static void *has_transaction(void *unused, void *connection) {
+    return CALL_HOST(void *, "PyBool_FromLong",
+                     (long))(picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION);
+}
+
+static void wrap_backend(void *backend) {
+    enum { PY_FILE_INPUT = 257 };
+    static method_definition method = {"has_transaction", (abi_function)has_transaction, METH_O,
+                                       NULL};
+    void *globals = CALL_HOST(void *, "Py_BuildValue", (const char *, ...))(
+        "{sOsN}", "backend", backend, method.name,
+        CALL_HOST(void *, "PyCFunction_NewEx", (void *, void *, void *))(&method, NULL, NULL));
+    if (globals != NULL) {
+        release_object(
+            CALL_HOST(void *, "PyRun_StringFlags", (const char *, int, void *, void *, void *))(
+                wrap_method_script, PY_FILE_INPUT, globals, globals, NULL));
+    }
+    release_object(globals);
+    clear_exception(); // The next transaction repeats the attempt.
+}
+
+// The program can import Django after the load of the extension, and in each interpreter.
+void picket_watch_django_requests(const char *sql) {
+    picket_statement_kind kind = picket_classify_statement(sql);
+    if (sql != NULL && kind != STATEMENT_BEGIN && kind != STATEMENT_SAVEPOINT) {
+        return;
+    }
+    void *backend = CALL_HOST(void *, "PyDict_GetItemString", (void *, const char *))(
+        CALL_HOST(void *, "PyImport_GetModuleDict", (void))(), "django.db.backends.sqlite3.base");
+    if (backend != NULL && !CALL_HOST(int, "PyObject_HasAttrString",
+                                      (void *, const char *))(backend, "is_wrapped_by_picket")) {
+        wrap_backend(backend);
+    }
+}

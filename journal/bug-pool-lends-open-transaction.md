@@ -1,0 +1,45 @@
+# A pool lent a connection with an open transaction
+
+**Found by** a model that tested the connectors. The case of Go's `sql.Conn` was found by reading, during the fix.
+
+## How it showed
+
+A request ran `BEGIN` or `SAVEPOINT` in SQL, failed, and returned its connection without a `ROLLBACK`. The writes of later requests joined that transaction, succeeded, and were never stored. No fault was needed, and a local file behaves alike.
+
+## Cause
+
+PDO, Django, HikariCP and database/sql roll back only what their own methods have begun.
+
+## Fix
+
+A transaction does not outlast the user who has begun it. [An earlier attempt](bug-java-autocommit-keeps-transaction.md) held that impossible, because SQLite gets the same calls from one user as from two. But each host shows the change in another way:
+
+| Host | Sign |
+|---|---|
+| PHP | The server module's `deactivate`, which follows the destructors of a request |
+| Django | `close_if_unusable_or_obsolete`, in which Django may close the connection anyway. The extension wraps it before the first `BEGIN`, `SAVEPOINT` or script |
+| HikariCP | The borrower's proxy is closed. The extension takes it from the stack when the transaction begins, and checks it before each preparation |
+| Go | The pool calls `IsValid` within the `Close` of an `sql.Conn` |
+
+The end of a PDO object was rejected as the sign: a function can create one for each statement of a transaction. The test does that.
+
+## What remains
+
+In the first two cases, a correct program and a faulty one make the same calls up to the return of the later write. One needs that write to join the transaction, and the other needs it committed.
+
+- A borrower of HikariCP runs only `BEGIN`, or a Go program runs it on the `sql.DB`. So does a program that has one connection, and borrows it for each statement.
+- A program fails to end its transaction, and keeps its connection: within one PHP request, or on a global connection in Python. A rollback after a failed `executescript("BEGIN; ...; COMMIT")` was not built.
+  A program that repairs the failed statement and calls `commit()` would then lose the script's earlier writes without an error.
+- `setSavepoint()` in autocommit mode, which JDBC forbids, makes sqlite-jdbc leave that mode without the pool's knowledge. The next borrower's `setAutoCommit(false)` then has no effect and calls no native method.
+  After a rollback, the extension could not know which mode that borrower expects.
+
+Other pools of Java are not recognized. `TestKnownBugPoolLendsAnOpenTransaction` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
+
+## Cost
+
+A transaction can no longer span requests or `sql.Conn`s, nor borrowers of HikariCP if the first has run more than its `BEGIN`. Its later writes commit alone, and its `COMMIT` fails.
+Each Java transaction walks the stack once, or twice if SQL has begun it. This was not timed. Each PHP connection gains an SQL function, whose destructor reports the close.
+
+## Tests
+
+`TestTransactionEndsWithItsRequest` (PHP's web server and Django), `TestTransactionEndsWithItsSQLConn`, and `checkAbandonedTransactions` in `Outages.java`. Each failed without the fix.

@@ -1,0 +1,86 @@
+package sqlite_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/test/harness"
+)
+
+const insertDuplicates = "INSERT INTO item VALUES (700, 'a'), (700, 'b')"
+
+// abandonedTransactions has the calls of borrowers that return their connection without a ROLLBACK.
+var abandonedTransactions = []struct {
+	statements []string
+	result     string
+}{
+	{[]string{"BEGIN; " + insertItem + ";" + insertDuplicates + "; COMMIT"}, "failed"},
+	{[]string{"BEGIN", insertItem, insertDuplicates}, "failed"},
+	{[]string{"SAVEPOINT batch", insertItem, "DELETE FROM missing"}, "failed"},
+	{[]string{"BEGIN IMMEDIATE", insertItem}, "ok"},
+}
+
+// Each server has one connection, which outlasts its requests.
+func TestTransactionEndsWithItsRequest(t *testing.T) {
+	t.Parallel()
+	runForEach(t, []string{"PHP", "Django"}, func(t *testing.T, server string) {
+		cluster := startCluster(t)
+		creator := openConnection(t, cluster, "requests")
+		creator.executeStatements(createItems)
+		creator.close()
+		var address string
+		if server == "PHP" {
+			command := cluster.NewCommand("sh", "-c", `exec "$0" -d "sqlite3.extension_dir=$1" -S "$3" "$2"`,
+				harness.RequireTool(t, "php"), filepath.Dir(harness.BuildExtension(t)), getSourcePath("test/sqlite/testdata/requests.php"))
+			address = startWebServer(t, command)
+		} else {
+			command := prepareDjango(t, cluster, "django")("django_requests")
+			command.Dir, command.Env = getSourcePath("test/sqlite/testdata"), append(command.Env, "DATABASE_URI=file:requests?vfs=picket")
+			address = startWebServer(t, command)
+		}
+		sendRequest := func(statements ...string) string {
+			return fetchPage(t, http.MethodGet, address, "/?"+url.Values{"sql[]": statements}.Encode())
+		}
+		reader := openConnection(t, cluster, "requests?mode=ro")
+		for index, abandoned := range abandonedTransactions {
+			require.Equal(t, abandoned.result, sendRequest(abandoned.statements...))
+			require.Equal(t, "ok", sendRequest(insertItem))
+			reader.expectOutput(countItems, fmt.Sprint(2*index+1))
+			require.Equal(t, "ok", sendRequest("BEGIN", insertItem, "ROLLBACK", "BEGIN", insertItem, "COMMIT"))
+			reader.expectOutput(countItems, fmt.Sprint(2*index+2))
+		}
+	})
+}
+
+func TestTransactionEndsWithItsSQLConn(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	pool, other := openPool(t, cluster, "orders"), openConnection(t, cluster, "orders")
+	pool.SetMaxOpenConns(1)
+	other.executeStatements(createItems)
+	executeOnPool := func(statement string) {
+		_, err := pool.ExecContext(t.Context(), statement)
+		require.NoError(t, err, statement)
+	}
+	for index, abandoned := range abandonedTransactions {
+		borrower := takeConnection(t, pool)
+		var err error
+		for _, statement := range abandoned.statements {
+			_, err = borrower.ExecContext(t.Context(), statement)
+		}
+		require.Equal(t, abandoned.result == "ok", err == nil, err)
+		require.NoError(t, borrower.Close())
+		executeOnPool(insertItem)
+		other.expectOutput(countItems, fmt.Sprint(index+1))
+	}
+	// An sql.Conn does not end a transaction that it has not begun.
+	executeOnPool("BEGIN; DELETE FROM item")
+	require.NoError(t, takeConnection(t, pool).Close())
+	executeOnPool("COMMIT")
+	other.expectOutput(countItems, "0")
+}

@@ -1,0 +1,13 @@
+<?php
+// Runs the SQL of a request on a persistent connection, and prints "ok" or "failed".
+// Usage: php -d sqlite3.extension_dir=DIRECTORY -S ADDRESS requests.php
+
+(new SQLite3(':memory:'))->loadExtension('libpicket.so');
+try {
+    foreach ($_GET['sql'] as $sql) {
+        (new PDO('sqlite:file:requests?vfs=picket', null, null, [PDO::ATTR_PERSISTENT => true]))->exec($sql);
+    }
+    echo 'ok';
+} catch (PDOException) {
+    echo 'failed';
+}
