@@ -24,17 +24,27 @@ A model that tested the fix found two.
 - It reset the statement only before a write. Reads in autocommit mode therefore stayed at one snapshot, and kept the shared lock. A blocked read or `COMMIT` does the same, and is reset too.
 
 `check_cleared_error` of `commits.py` then showed false successes on a connection that threads share. Python takes an error from `sqlite3_finalize`, and another thread's statement had reset the blocked one before that.
-The VFS's callback now resets nothing once a second thread has used the connection since the refusal. Such a C program must reset its statement, as on a local file.
+The VFS's callback now resets nothing once a second thread has used the connection since the refusal.
+
+## Gaps of the second version
+
+- The thread was recorded for each database. A first thread was blocked on an attached one, a second on the main one, and the second's next statement reset both. The first thread's `sqlite3_finalize` then returned `SQLITE_OK` for a write that had not run.
+  A model found this by reading. It repeats in C, and was not run in Python, whose `executescript` makes the same calls. The callback now resets nothing if the connection had a second statement without a row at the refusal.
+- Where the callback may not reset the statement, or the program has replaced that callback, later writes still succeeded without a commit. Their write lock now gives `SQLITE_LOCKED`.
+  `SQLITE_BUSY` was rejected: it would leave that write active too, and two loops that repeat their steps would refuse each other forever.
+- A statement that was blocked beside a cursor kept that cursor's snapshot, and the next query read it once, because SQLite counts that query as a reader before its trace event.
+  At the profile event of the cursor's end, the VFS now runs `SELECT 1`, which is no reader, and whose trace event resets the statement. A direct reset could not tell a blocked statement from one that is executing a nested one.
 
 ## What remains
 
-If the statement was blocked beside a cursor, it keeps that cursor's snapshot, and the next query reads it once. The reset comes when SQLite already counts that query as a reader. The case `cursor` of the test shows it.
-A reset at the end of the cursor, from a profile callback, has not been tried.
+The last case remains in C, unless the program has a profile callback. SQLite reports the end of a statement only if such a callback was set at its start, and the cursor has started before the refusal.
+Its end releases no lock, so it calls no method of the VFS either. A permanent callback would not survive the program's `sqlite3_trace_v2`. The case `cursor` of the test shows it.
 
 ## Cost
 
-A refused lock and the statement after it visit the connection's prepared statements, as does each statement in PHP and Node.js. This was not measured. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.
+A refused lock and the statement after it visit the connection's prepared statements, as does each statement in PHP and Node.js. Each statement in Node.js also reads the clock twice. This was not measured. While a write of one thread is blocked and not reset, those of other threads on its connection fail. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.
 
 ## Test
 
 `TestWriteCommitsAfterBlockedStatement` fails without the fix, for C, PHP and `node:sqlite`. It and `TestVacuumKeepsTraceCallback` fail with the first version.
+`TestBlockedStatementOfOtherThreadKeepsItsError`, `TestWriteIsRefusedBesideBlockedStatement` and `TestQueryIsCurrentAfterStatementBlockedBesideCursor` fail with the second.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -14,7 +15,7 @@ import (
 
 func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 	t.Parallel()
-	cluster, extensionPath := startCluster(t), harness.BuildExtension(t)
+	cluster := startCluster(t)
 	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
 	runForEach(t, journalModes, func(t *testing.T, mode string) {
 		writer := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
@@ -58,12 +59,7 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 		knownbug.ExpectFailure(t, "a blocked statement passes the snapshot of an ended cursor to the next query", violation)
 	})
 	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
-		var command []string
-		if connector == "PHP" {
-			command = []string{harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), getSourcePath("test/sqlite/testdata/blocked_write.php")}
-		} else {
-			command = []string{requireNodeWithSQLite(t), getSourcePath("test/sqlite/testdata/blocked_write.js"), extensionPath}
-		}
+		command := buildScriptCommand(t, connector, "blocked_write")
 		for _, table := range []string{"item", "entry"} { // The second is in a local file.
 			creator := openConnection(t, cluster, connector+table)
 			creator.executeStatements(createItems)
@@ -71,6 +67,70 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 			arguments := []string{"file:" + connector + table + "?vfs=picket", "file:" + filepath.Join(t.TempDir(), "local") + "?vfs=unix", "INSERT INTO " + table + "(value) VALUES ('blocked')"}
 			require.Equal(t, "1", runWithOutages(t, cluster, command[0], append(command[1:], arguments...)...), table)
 		}
+	})
+}
+
+// buildScriptCommand returns the command that runs the script called name for connector, which is "PHP" or "Node.js".
+func buildScriptCommand(t *testing.T, connector, name string) []string {
+	t.Helper()
+	extensionPath, scriptPath := harness.BuildExtension(t), getSourcePath("test/sqlite/testdata/"+name)
+	if connector == "PHP" {
+		return []string{harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), scriptPath + ".php"}
+	}
+	return []string{requireNodeWithSQLite(t), scriptPath + ".js", extensionPath}
+}
+
+func TestQueryIsCurrentAfterStatementBlockedBesideCursor(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
+		creator := openConnection(t, cluster, connector+"?_journal_mode=WAL")
+		creator.executeStatements(createItems)
+		creator.close()
+		command := append(buildScriptCommand(t, connector, "blocked_cursor"), "file:"+connector+"?vfs=picket", insertItem)
+		require.Equal(t, "1", harness.MustRunCommand(t, cluster.NewCommand(command[0], command[1:]...)))
+	})
+}
+
+// No callback of the VFS may reset the blocked statement in these cases.
+func TestWriteIsRefusedBesideBlockedStatement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		writer := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		writer.runCommand("PRAGMA journal_mode=" + mode + ";" + createItems)
+		for index, test := range []struct{ preparation, prefix string }{{"", "thread "}, {"trace", ""}} {
+			other.runCommand("BEGIN IMMEDIATE")
+			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
+			other.runCommand("ROLLBACK")
+			writer.runCommand(test.preparation)
+			require.Equal(t, fmt.Sprint(int(sqlite3.ErrLocked)), writer.runCommand(test.prefix+"try "+insertItem))
+			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("finalize"))
+			writer.runCommand(test.prefix + insertItem)
+			require.Equal(t, fmt.Sprint(index+1), other.runCommand(countItems))
+		}
+	})
+}
+
+// Python's executescript takes the result of a statement from sqlite3_finalize.
+func TestBlockedStatementOfOtherThreadKeepsItsError(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	attachments := map[string]string{"picket": "file:attached?vfs=picket&share=host", "local": "file:" + filepath.Join(t.TempDir(), "local") + "?vfs=unix"}
+	runForEach(t, []string{"picket", "local"}, func(t *testing.T, kind string) {
+		shared := startCConnection(t, cluster, programPath, kind, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, kind, "share=host", host.Environment...)
+		attach := "ATTACH '" + attachments[kind] + "' AS attached;"
+		shared.runCommand(attach + createItems + "; CREATE TABLE attached.entry(value)")
+		other.runCommand(attach + "BEGIN EXCLUSIVE")
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), shared.runCommand("step INSERT INTO entry VALUES (1)"))
+		for range 2 {
+			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), shared.runCommand("thread try "+countItems))
+		}
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), shared.runCommand("finalize"))
 	})
 }
 

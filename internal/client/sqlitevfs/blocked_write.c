@@ -36,29 +36,99 @@ bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection
     return true;
 }
 
+// A statement that was blocked beside a cursor would keep the snapshot of that cursor, and the next
+// query would count as its reader before the reset. This one reads no database.
+static void reset_after_statement(picket_file *file, sqlite3_stmt *ended) {
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    bool is_blocked = sqlite->stmt_busy(ended) && sqlite->data_count(ended) == 0;
+    if (!is_blocked && sqlite->txn_state(*file->connection, NULL) == ABI_TXN_READ &&
+        find_blocked_statement(sqlite, *file->connection, NULL, NULL) != NULL) {
+        file->blocked.is_in_own_statement = true;
+        (void)sqlite->exec(*file->connection, "SELECT 1", NULL, NULL, NULL);
+        file->blocked.is_in_own_statement = false;
+    }
+}
+
 // Another thread may be about to take its error from sqlite3_finalize, which a reset would clear.
 static int handle_trace_event(unsigned event, void *context, void *subject, void *detail) {
     picket_file *file = context;
-    picket_trace_hook hook = file->busy_hook; // The application's callback can close file.
-    file->has_other_thread |= !pthread_equal(file->blocked_thread, pthread_self());
+    picket_blocked_statement *blocked = &file->blocked;
+    picket_trace_hook hook = blocked->hook; // The application's callback can close file.
+    bool is_own = blocked->is_in_own_statement;
+    blocked->may_have_other_thread |= !pthread_equal(blocked->thread, pthread_self());
     if (event == ABI_TRACE_STMT &&
-        (file->has_other_thread
+        (blocked->may_have_other_thread
              ? find_blocked_statement(hook.sqlite, *file->connection, NULL, subject) == NULL
              : picket_reset_blocked_writes(hook.sqlite, *file->connection, subject, detail))) {
-        picket_remove_trace_hook(&file->busy_hook);
+        picket_remove_trace_hook(&blocked->hook);
+        blocked->write = NULL;
+    } else if (event == ABI_TRACE_PROFILE && !is_own && !blocked->may_have_other_thread) {
+        reset_after_statement(file, subject);
     }
-    picket_forward_trace_event(&hook, event, subject, detail);
+    if (!is_own) {
+        picket_forward_trace_event(&hook, event, subject, detail);
+    }
     return 0;
+}
+
+// The statements that are blocked or executing.
+typedef struct {
+    int count, write_count;
+    sqlite3_stmt *first_write;
+    bool has_recorded_write;
+} rowless_statements;
+
+static rowless_statements count_rowless_statements(picket_file *file) {
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    rowless_statements result = {0};
+    for (sqlite3_stmt *statement = NULL;
+         (statement = find_blocked_statement(sqlite, *file->connection, statement, NULL));) {
+        result.count++;
+        if (!sqlite->stmt_readonly(statement)) {
+            result.first_write = result.write_count++ == 0 ? statement : result.first_write;
+            result.has_recorded_write |= statement == file->blocked.write;
+        }
+    }
+    return result;
 }
 
 // Returns code, the result of a call by which a statement can start its transaction.
 int picket_watch_blocked_write(picket_file *file, int code) {
-    if ((code & 0xff) == ABI_BUSY && file->connection != NULL &&
-        !picket_is_trace_hook_installed(&file->busy_hook)) {
-        file->blocked_thread = pthread_self();
-        file->has_other_thread = false;
-        (void)picket_install_trace_hook(&file->busy_hook, &file->vfs->sqlite, *file->connection,
+    if ((code & 0xff) != ABI_BUSY || file->connection == NULL) {
+        return code;
+    }
+    picket_blocked_statement *blocked = &file->blocked;
+    rowless_statements statements = count_rowless_statements(file);
+    if (!statements.has_recorded_write) {
+        blocked->write = statements.first_write;
+        blocked->write_count = statements.write_count;
+    }
+    if (!picket_is_trace_hook_installed(&blocked->hook)) {
+        blocked->thread = pthread_self();
+        // Another database may have blocked the second one, in any thread.
+        blocked->may_have_other_thread = statements.count > 1;
+        (void)picket_install_trace_hook(&blocked->hook, &file->vfs->sqlite, *file->connection,
                                         (picket_trace_target){handle_trace_event, file});
     }
     return code;
+}
+
+// Precedes a write lock. It refuses a write that would not commit because no callback has reset a
+// blocked one. SQLITE_BUSY would leave both active.
+int picket_check_blocked_write(picket_file *file) {
+    static const char cause[] = "a write that has got SQLITE_BUSY is still active, expected its "
+                                "sqlite3_reset before the next write";
+    if (file->blocked.write == NULL) {
+        return ABI_OK;
+    }
+    rowless_statements statements = count_rowless_statements(file);
+    if (!statements.has_recorded_write) {
+        file->blocked.write = NULL;
+    } else if (statements.write_count > file->blocked.write_count &&
+               file->vfs->sqlite.get_autocommit(*file->connection)) {
+        picket_log(file->vfs, ABI_LOCKED, cause);
+        picket_set_thread_error(cause, sizeof cause);
+        return ABI_LOCKED;
+    }
+    return ABI_OK;
 }

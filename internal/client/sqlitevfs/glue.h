@@ -70,6 +70,15 @@ typedef struct {
     bool is_in_own_statement;
 } picket_failed_transaction;
 
+// See blocked_write.c.
+typedef struct {
+    picket_trace_hook hook;
+    pthread_t thread;    // Of the refusal that has installed hook.
+    sqlite3_stmt *write; // It may be NULL or finalized, so only compare it.
+    int write_count;     // Of the writes without a row at its refusal.
+    bool may_have_other_thread, is_in_own_statement;
+} picket_blocked_statement;
+
 // One database of a configuration with share=host.
 typedef struct picket_database_record {
     struct picket_database_record *next;
@@ -128,9 +137,7 @@ typedef struct picket_file {
     picket_write_filter written;
     picket_failed_transaction failed_transaction;
     picket_trace_hook attachment_hook; // See late_attachment.c.
-    picket_trace_hook busy_hook;       // See blocked_write.c for this and the next two.
-    pthread_t blocked_thread;
-    bool has_other_thread;
+    picket_blocked_statement blocked;
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;
@@ -269,6 +276,7 @@ void picket_reset_virtual_tables(picket_file *file);
 
 // blocked_write.c
 int picket_watch_blocked_write(picket_file *file, int code);
+int picket_check_blocked_write(picket_file *file);
 
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,

@@ -105,6 +105,7 @@ static int raise_level(picket_file *file, int level) {
     }
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
         code = picket_check_failed_transaction(file);
+        code = code == ABI_OK ? picket_check_blocked_write(file) : code;
         code = code == ABI_OK ? picket_guard_local_files(file) : code;
         code = code == ABI_OK ? picket_check_lease(file) : code;
         code = code == ABI_OK ? picket_guard_provisional_reads(file) : code;

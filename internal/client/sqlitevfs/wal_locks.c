@@ -119,6 +119,7 @@ static int unlock_writer(picket_file *file) {
 static int lock_writer(picket_file *file) {
     file->wal->expected_number = 0;
     int code = picket_check_failed_transaction(file);
+    code = code == ABI_OK ? picket_check_blocked_write(file) : code;
     code = code == ABI_OK ? picket_guard_local_files(file) : code;
     if (code == ABI_OK && file->is_exclusive) {
         code = picket_hold_level(file, ABI_LOCK_EXCLUSIVE);

@@ -6,10 +6,13 @@
 //     backup            Copies one page of main, and answers with the result code.
 //     step SQL          Steps SQL once, keeps the statement, and answers with the result code.
 //     close             Resets each statement that has a row.
+//     finalize          Finalizes the oldest statement of step, and answers with the result code.
+//     thread LINE       Runs LINE in another thread, which is the same each time.
 //     trace             Sets a trace callback, and answers with the number of its calls so far.
 //     untrace           Removes the trace callback.
 //     try SQL           Runs SQL, and answers with its result code.
 //     Any other line    Is SQL, and is answered with its last value.
+#include <pthread.h>
 #include <string.h>
 
 #include "connection.h"
@@ -55,6 +58,68 @@ static int count_event(unsigned event, void *event_count, void *statement, void 
     return 0;
 }
 
+static void run_line(sqlite3 *connection, const char *line, char *answer) {
+    if (strncmp(line, "serialize ", strlen("serialize ")) == 0) {
+        write_image(connection, line + strlen("serialize "), answer);
+    } else if (strcmp(line, "size") == 0) {
+        get_file_size(connection, answer);
+    } else if (strcmp(line, "backup") == 0) {
+        copy_first_page(connection, answer);
+    } else if (strncmp(line, "step ", strlen("step ")) == 0) {
+        sqlite3_stmt *statement = NULL;
+        sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
+        sprintf(answer, "%d", sqlite3_step(statement));
+    } else if (strcmp(line, "close") == 0) {
+        for (sqlite3_stmt *cursor = NULL; (cursor = sqlite3_next_stmt(connection, cursor));) {
+            sqlite3_reset(sqlite3_data_count(cursor) > 0 ? cursor : NULL);
+        }
+    } else if (strcmp(line, "finalize") == 0) {
+        sqlite3_stmt *oldest = sqlite3_next_stmt(connection, NULL);
+        while (sqlite3_next_stmt(connection, oldest) != NULL) {
+            oldest = sqlite3_next_stmt(connection, oldest);
+        }
+        sprintf(answer, "%d", sqlite3_finalize(oldest));
+    } else if (strcmp(line, "trace") == 0) {
+        static int event_count;
+        sqlite3_trace_v2(connection, SQLITE_TRACE_STMT, count_event, &event_count);
+        sprintf(answer, "%d", event_count);
+    } else if (strcmp(line, "untrace") == 0) {
+        sqlite3_trace_v2(connection, 0, NULL, NULL);
+    } else if (strncmp(line, "try ", strlen("try ")) == 0) {
+        sprintf(answer, "%d", sqlite3_exec(connection, line + strlen("try "), NULL, NULL, NULL));
+    } else {
+        expect_equal(line, sqlite3_exec(connection, line, keep_value, answer, NULL), SQLITE_OK);
+    }
+}
+
+// The two threads meet at the barrier before and after each line.
+static struct {
+    pthread_barrier_t barrier;
+    sqlite3 *connection;
+    char *line, *answer;
+} worker;
+
+static void *run_worker(void *unused) {
+    for (;;) {
+        pthread_barrier_wait(&worker.barrier);
+        run_line(worker.connection, worker.line, worker.answer);
+        pthread_barrier_wait(&worker.barrier);
+    }
+    return NULL;
+}
+
+static void run_line_in_worker(sqlite3 *connection, char *line, char *answer) {
+    if (worker.connection == NULL) {
+        worker.connection = connection;
+        pthread_barrier_init(&worker.barrier, NULL, 2);
+        expect_equal("pthread_create", pthread_create(&(pthread_t){0}, NULL, run_worker, NULL), 0);
+    }
+    worker.line = line;
+    worker.answer = answer;
+    pthread_barrier_wait(&worker.barrier);
+    pthread_barrier_wait(&worker.barrier);
+}
+
 int main(int argument_count, char **arguments) {
     load_extension(arguments[1]);
     sqlite3 *connection = open_database(arguments[2], NULL);
@@ -62,31 +127,10 @@ int main(int argument_count, char **arguments) {
     for (char line[LINE_CAPACITY]; fgets(line, sizeof line, stdin) != NULL; fflush(stdout)) {
         char answer[LINE_CAPACITY] = "";
         line[strcspn(line, "\n")] = '\0';
-        if (strncmp(line, "serialize ", strlen("serialize ")) == 0) {
-            write_image(connection, line + strlen("serialize "), answer);
-        } else if (strcmp(line, "size") == 0) {
-            get_file_size(connection, answer);
-        } else if (strcmp(line, "backup") == 0) {
-            copy_first_page(connection, answer);
-        } else if (strncmp(line, "step ", strlen("step ")) == 0) {
-            sqlite3_stmt *statement = NULL;
-            sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
-            sprintf(answer, "%d", sqlite3_step(statement));
-        } else if (strcmp(line, "close") == 0) {
-            for (sqlite3_stmt *cursor = NULL; (cursor = sqlite3_next_stmt(connection, cursor));) {
-                sqlite3_reset(sqlite3_data_count(cursor) > 0 ? cursor : NULL);
-            }
-        } else if (strcmp(line, "trace") == 0) {
-            static int event_count;
-            sqlite3_trace_v2(connection, SQLITE_TRACE_STMT, count_event, &event_count);
-            sprintf(answer, "%d", event_count);
-        } else if (strcmp(line, "untrace") == 0) {
-            sqlite3_trace_v2(connection, 0, NULL, NULL);
-        } else if (strncmp(line, "try ", strlen("try ")) == 0) {
-            sprintf(answer, "%d",
-                    sqlite3_exec(connection, line + strlen("try "), NULL, NULL, NULL));
+        if (strncmp(line, "thread ", strlen("thread ")) == 0) {
+            run_line_in_worker(connection, line + strlen("thread "), answer);
         } else {
-            expect_equal(line, sqlite3_exec(connection, line, keep_value, answer, NULL), SQLITE_OK);
+            run_line(connection, line, answer);
         }
         puts(answer);
     }
