@@ -70,12 +70,19 @@ type connector struct {
 	driver  *Driver
 	request engine.OpenRequest
 	uri     string
+	opens   pendingOpens
 }
 
 func (c *connector) Driver() driver.Driver { return c.driver }
 
 // Connect takes the lease before SQLite opens the file, so that ctx applies and the error has its cause.
 func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
+	for pending := c.opens.takeAbandonedOpen(); pending != nil; pending = c.opens.takeAbandonedOpen() {
+		// The cause of an earlier call's failure may have ended.
+		if connection, err := c.awaitConnection(ctx, pending); err == nil || errors.Is(err, ctx.Err()) {
+			return connection, err
+		}
+	}
 	var database *engine.Database
 	// SQLite does not pass an empty name to the VFS, so Acquire has to refuse it.
 	if c.request.Name == "" || !linked.UsesAgent(c.request.Parameters) {
@@ -87,27 +94,14 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 	if ctx.Done() == nil {
 		return c.openConnection(ctx, database)
 	}
-	type result struct {
-		connection driver.Conn
-		err        error
+	return c.awaitConnection(ctx, c.opens.startOpen(func() (driver.Conn, error) { return c.openConnection(ctx, database) }))
+}
+
+func (c *connector) awaitConnection(ctx context.Context, pending pendingOpen) (driver.Conn, error) {
+	if result, isFinished := c.opens.awaitOpen(ctx, pending); isFinished {
+		return result.connection, result.err
 	}
-	results := make(chan result)
-	go func() { // SQLite's own open reads the database, and has no context.
-		connection, err := c.openConnection(ctx, database)
-		select {
-		case results <- result{connection, err}:
-		case <-ctx.Done():
-			if err == nil {
-				_ = connection.Close() // The next open waits for a lease that was not released.
-			}
-		}
-	}()
-	select {
-	case opened := <-results:
-		return opened.connection, opened.err
-	case <-ctx.Done():
-		return nil, convertOpenError(fmt.Errorf("open database %q: %w", c.request.Name, ctx.Err()))
-	}
+	return nil, convertOpenError(fmt.Errorf("open database %q: %w", c.request.Name, ctx.Err()))
 }
 
 // openConnection takes over the reference to database, which is nil if the agent owns it.

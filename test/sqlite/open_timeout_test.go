@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -78,6 +79,35 @@ func TestOpenObeysItsContextWithinSQLite(t *testing.T) {
 
 	endWait()
 	expectStored(cluster, "orders?lock_timeout=1m", "SELECT count(*) FROM sqlite_schema", "0") // The abandoned connection releases the lease.
+}
+
+// Each open that SQLite has begun occupies a thread.
+func TestConnectContinuesAnAbandonedOpen(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	var openCount atomic.Int32
+	mayFinish := make(chan struct{})
+	connector, err := (&picket.Driver{SQLite: sqlite3.SQLiteDriver{ConnectHook: func(*sqlite3.SQLiteConn) error {
+		openCount.Add(1)
+		cancel()
+		<-mayFinish
+		return nil
+	}}}).OpenConnector("orders?config=" + url.QueryEscape(startCluster(t).ClientConfigPath))
+	require.NoError(t, err)
+	_, err = connector.Connect(ctx)
+	require.ErrorIs(t, err, context.Canceled)
+	for range 3 {
+		shortCtx, cancelShort := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		_, err = connector.Connect(shortCtx)
+		cancelShort()
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	}
+	count := openCount.Load()
+	close(mayFinish)
+	require.EqualValues(t, 1, count)
+	connection, err := connector.Connect(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, connection.Close())
 }
 
 func TestOpenObeysItsContextDuringTheLastClose(t *testing.T) {
