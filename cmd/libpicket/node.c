@@ -24,6 +24,9 @@
     "_ZN2v86Script7CompileENS_5LocalINS_7ContextEEENS1_INS_6StringEEEPNS_12ScriptOriginE"
 #define RUN_SCRIPT "_ZN2v86Script3RunENS_5LocalINS_7ContextEEE"
 #define CONVERT_TO_BOOLEAN "_ZNK2v85Value12BooleanValueEPNS_7IsolateE"
+#define IS_TERMINATING "_ZN2v87Isolate22IsExecutionTerminatingEv"
+#define CANCEL_TERMINATION "_ZN2v87Isolate24CancelTerminateExecutionEv"
+#define REQUEST_TERMINATION "_ZN2v87Isolate18TerminateExecutionEv"
 
 #define BUILTIN_NAMESPACE "_ZN4node6sqlite" // Of node:sqlite.
 
@@ -108,6 +111,18 @@ static void *get_isolate(void) {
                : NULL;
 }
 
+// V8 ends a thread, as for Worker.terminate(), in the next script that runs. If that is one of the
+// extension, the connector's next call of V8 would fail, or would clear the termination. So this
+// requests it anew, for the program's own code.
+static void postpone_termination(void *isolate) {
+    if (FIND_HOST_SYMBOL(IS_TERMINATING) && FIND_HOST_SYMBOL(CANCEL_TERMINATION) &&
+        FIND_HOST_SYMBOL(REQUEST_TERMINATION) &&
+        CALL_HOST(bool, IS_TERMINATING, (void *))(isolate)) {
+        CALL_HOST(void, CANCEL_TERMINATION, (void *))(isolate);
+        CALL_HOST(void, REQUEST_TERMINATION, (void *))(isolate);
+    }
+}
+
 // The caller must be within a method of the connector, which has a handle scope. Returns whether
 // the result of the script is truthy.
 static bool run_script(void *isolate, const char *text) {
@@ -126,6 +141,9 @@ static bool run_script(void *isolate, const char *text) {
                                               (void *, void *, void *))(context, source, NULL);
     void *result =
         script == NULL ? NULL : CALL_HOST(void *, RUN_SCRIPT, (void *, void *))(script, context);
+    if (result == NULL) {
+        postpone_termination(isolate);
+    }
     return result != NULL && CALL_HOST(bool, CONVERT_TO_BOOLEAN, (void *, void *))(result, isolate);
 }
 

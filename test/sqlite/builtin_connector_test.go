@@ -22,6 +22,20 @@ func requireNodeWithSQLite(t *testing.T) string {
 	return ""
 }
 
+func TestNodeWorkerIsTerminatedWithinAnOpen(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ nodePath, module string }{
+		"builtin":           {requireNodeWithSQLite(t), "node:sqlite"},
+		"better-sqlite3-12": {harness.RequireTool(t, "node"), requireInstalledPath(t, "examples/node/node_modules/better-sqlite3")},
+		"better-sqlite3-13": {requireNodeWithSQLite(t), requireInstalledPath(t, "bin/better-sqlite3/node_modules/better-sqlite3")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			command := harness.NewCommand(t, test.nodePath, getSourcePath("test/sqlite/testdata/terminated_worker.js"), harness.BuildExtension(t), test.module)
+			require.Equal(t, "terminated", harness.MustRunCommand(t, command))
+		})
+	}
+}
+
 func requirePythonWithAPSW(t *testing.T) string {
 	t.Helper()
 	pythonPath := harness.RequirePython(t)
