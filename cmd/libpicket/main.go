@@ -4,7 +4,7 @@
 package main
 
 // #cgo CFLAGS: -Wall -I${SRCDIR}/../../internal/client/sqlitevfs
-// #cgo LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create -Wl,--wrap=malloc -Wl,--wrap=free
+// #cgo LDFLAGS: -Wl,--wrap=sigaction -Wl,--wrap=pthread_create -Wl,--wrap=mmap -Wl,--wrap=malloc -Wl,--wrap=free
 import "C"
 
 import (

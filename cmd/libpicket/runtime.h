@@ -1,8 +1,8 @@
 // The isolation of the Go runtime from the host process.
 //
-// The runtime reaches sigaction, pthread_create, malloc and free through the C library. The linker
-// option --wrap in main.go redirects this library's calls of such a function to __wrap_NAME, and
-// leaves the host's calls alone.
+// The runtime reaches sigaction, pthread_create, mmap, malloc and free through the C library. The
+// linker option --wrap in main.go redirects this library's calls of such a function to __wrap_NAME,
+// and leaves the host's calls alone.
 #ifndef PICKET_RUNTIME_H
 #define PICKET_RUNTIME_H
 

@@ -26,6 +26,12 @@ func TestHostAtItsLimits(t *testing.T) {
 	})
 }
 
+func TestForkedChildFreesAddressSpace(t *testing.T) {
+	t.Parallel()
+	command := startCluster(t).NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/limits.py"), harness.BuildExtension(t), "open_in_parent_and_child_under_larger_limit")
+	require.Empty(t, harness.MustRunCommand(t, command))
+}
+
 func TestKnownBugForkedChildExceedsAddressLimit(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -36,7 +42,7 @@ func TestKnownBugForkedChildExceedsAddressLimit(t *testing.T) {
 		require.Contains(t, cause, "RLIMIT_AS")
 		violation = errors.New(cause)
 	}
-	knownbug.ExpectFailure(t, "the child of a process that has opened a database needs twice the address space", violation)
+	knownbug.ExpectFailure(t, "the child of a process that has opened a database needs more address space than its parent", violation)
 }
 
 func TestLaterDestructorOpensADatabase(t *testing.T) {

@@ -102,8 +102,8 @@ def open_readers_until_refused() -> None:
     assert readers[0].execute("SELECT count(*) FROM item").fetchall() == [(3,)]
 
 
-def open_in_parent_and_child_under_address_limit() -> None:
-    resource.setrlimit(resource.RLIMIT_AS, (2_000_000_000, 2_000_000_000))
+def open_in_parent_and_child_under_address_limit(size: int = 2_000_000_000) -> None:
+    resource.setrlimit(resource.RLIMIT_AS, (size, size))
     loader = load_extension()
     sqlite3.connect(URI, uri=True).close()
     continue_in_child()
@@ -111,6 +111,11 @@ def open_in_parent_and_child_under_address_limit() -> None:
         sqlite3.connect(URI, uri=True).close()
     except sqlite3.OperationalError:
         print(loader.execute("SELECT picket_last_error()").fetchone()[0])
+
+
+def open_in_parent_and_child_under_larger_limit() -> None:
+    """The limit is too low for the reservations of two runtimes."""
+    open_in_parent_and_child_under_address_limit(2_800_000_000)
 
 
 globals()[SCENARIO]()
