@@ -20,7 +20,8 @@ An exit takes 2 s longer while an open waits for another owner or for the cluste
 
 ## What remains
 
-The Go runtime aborts if it cannot create a thread. It creates them on demand, so a check at the start would not cover the later ones, and waiting for a free one would hang the host instead. No fix was built.
+The Go runtime aborts if it cannot create a thread. The first open therefore creates and ends 16 threads, and fails if it cannot (`TestThreadLimitFailsTheFirstOpen`). That does not cover a limit that is reached later.
+The runtime creates threads on demand, one for each blocked system call, so no reserve would suffice, and one in each worker would itself use up a shared limit. It has handed a processor to the new thread before the call, so waiting for a free one would hang the host.
 `TestKnownBugThreadLimitAbortsTheHost` shows it. Another thread of the host can also take the descriptors between the check and the start.
 
 ## Tests

@@ -23,6 +23,8 @@ enum {
     // The runtime opens its cgroup's files, and then aborts without an epoll instance and an
     // eventfd.
     REQUIRED_DESCRIPTOR_COUNT = 6,
+    // The runtime also aborts if it cannot create a thread. One connection needs about ten.
+    REQUIRED_THREAD_COUNT = 16,
     // Goroutines have stacks of their own.
     THREAD_STACK_SIZE = 1 << 20,
     HOST_CHECK_INTERVAL_SECONDS = 1,
@@ -85,16 +87,21 @@ static void *run_thread(void *argument) {
     return result;
 }
 
-static int start_thread(thread_routine *routine, void *argument) {
-    pthread_t thread;
+static int create_thread(pthread_t *thread, thread_routine *routine, void *argument) {
     pthread_attr_t attributes;
     pthread_attr_init(&attributes);
     pthread_attr_setstacksize(&attributes, THREAD_STACK_SIZE);
-    int error = __real_pthread_create(&thread, &attributes, routine, argument);
+    int error = __real_pthread_create(thread, &attributes, routine, argument);
     if (error != 0) { // The stack also holds the host's thread-local variables.
-        error = __real_pthread_create(&thread, NULL, routine, argument);
+        error = __real_pthread_create(thread, NULL, routine, argument);
     }
     pthread_attr_destroy(&attributes);
+    return error;
+}
+
+static int start_thread(thread_routine *routine, void *argument) {
+    pthread_t thread;
+    int error = create_thread(&thread, routine, argument);
     return error != 0 ? error : pthread_detach(thread);
 }
 
@@ -140,6 +147,30 @@ static void *run_starter(void *argument) {
     return NULL;
 }
 
+static void *run_probe_thread(void *end_request) {
+    wait_for_semaphore(end_request);
+    return NULL;
+}
+
+static bool has_free_threads(void) {
+    pthread_t threads[REQUIRED_THREAD_COUNT];
+    sem_t end_request;
+    sem_init(&end_request, false, 0);
+    int count = 0;
+    while (count < REQUIRED_THREAD_COUNT &&
+           create_thread(&threads[count], run_probe_thread, &end_request) == 0) {
+        count++;
+    }
+    for (int index = 0; index < count; index++) {
+        sem_post(&end_request);
+    }
+    for (int index = 0; index < count; index++) {
+        pthread_join(threads[index], NULL);
+    }
+    sem_destroy(&end_request);
+    return count == REQUIRED_THREAD_COUNT;
+}
+
 // The runtime's threads inherit the starter's signal mask.
 static bool create_starter(void) {
     sem_init(&starter.requested, false, 0);
@@ -147,9 +178,9 @@ static bool create_starter(void) {
     sigset_t all_signals, host_mask;
     sigfillset(&all_signals);
     pthread_sigmask(SIG_SETMASK, &all_signals, &host_mask);
-    int error = start_thread(run_starter, NULL);
+    bool is_created = has_free_threads() && start_thread(run_starter, NULL) == 0;
     pthread_sigmask(SIG_SETMASK, &host_mask, NULL);
-    return error == 0;
+    return is_created;
 }
 
 static int request_thread(void *argument) {
@@ -210,7 +241,7 @@ static const char *start_first_thread(void) {
     static bool has_starter;
     has_starter = has_starter || create_starter();
     if (!has_starter || request_thread(NULL) != 0) {
-        return "cannot create a thread: raise RLIMIT_NPROC (ulimit -u)";
+        return "cannot create 16 threads: raise RLIMIT_NPROC (ulimit -u) or TasksMax";
     }
     picket_install_fault_handler();
     return NULL;

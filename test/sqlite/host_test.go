@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
@@ -78,10 +80,17 @@ func TestCHostExitsDuringOpen(t *testing.T) {
 	}
 }
 
+func TestThreadLimitFailsTheFirstOpen(t *testing.T) {
+	t.Parallel()
+	command := startCluster(t).NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/thread_limit.c")), harness.BuildExtension(t), "3")
+	require.Equal(t, "10", harness.MustRunCommand(t, command))
+}
+
+// The 16 threads of the check at the first open succeed, as if another process then took them.
 func TestKnownBugThreadLimitAbortsTheHost(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
-	command := cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/thread_limit.c")), harness.BuildExtension(t))
+	command := cluster.NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/thread_limit.c")), harness.BuildExtension(t), "19")
 	command.Dir = t.TempDir()
 	output, err := command.CombinedOutput()
 	if !bytes.HasPrefix(output, []byte("loaded\n")) || err != nil && !bytes.Contains(output, []byte("pthread_create failed")) {
