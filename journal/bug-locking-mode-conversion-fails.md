@@ -26,15 +26,17 @@ The fuzzer also ran on 3.42, 3.45, 3.47, 3.50 and 3.52.
 A differential fuzzer with lock probes found no difference from local files in 992 sequences. With PRAGMAs inside transactions, on `SQLITE_DEBUG` builds, results were equal in 1,240 sequences.
 Locks differed in 51 of 691: 49 with the documented scope of `EXCLUSIVE` inside a transaction of a Picket main database, and 2 where a WAL was free after `EXCLUSIVE` inside a transaction that was rolled back.
 
-## What remains
+## An unqualified NORMAL inside a transaction
 
 An unqualified `NORMAL` inside a transaction of an attached database writes 0 over the cleared flag. If the mode came from the default, one query of the default shows that at the next transaction.
-If it was set by name, the PRAGMA changes no byte of the connection, and with a Picket main database its file control equals that of `main.locking_mode=NORMAL`. The database then stays locked
-against the process's other connections. Leaving the flag set would hide the end of the transaction. `TestUnqualifiedNormalModeInsideTransaction` shows it.
+If it was set by name, the PRAGMA changes no byte of the connection, and with a Picket main database its file control equals that of `main.locking_mode=NORMAL`. The database then stayed locked
+against the process's other connections. Leaving the flag set would hide the end of the transaction.
+So a trace callback reads the text of each statement during the transactions of such a database. A program that sets its own callback within the transaction displaces that one, and must name the database.
+`TestUnqualifiedNormalModeInsideTransaction` fails without it.
 
 ## Cost
 
-The VFS depends on a private structure. Each transaction of an attached Picket database in exclusive mode runs `PRAGMA locking_mode`, and ignores its failure.
+The VFS depends on a private structure. Each transaction of an attached Picket database in exclusive mode runs `PRAGMA locking_mode`, and ignores its failure. If the mode was set by name, it also installs the trace callback.
 
 ## Tests
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func setAuthorizer(t *testing.T, c *connection, authorize func(action int) int) {
@@ -125,12 +124,15 @@ func TestUnqualifiedNormalModeInsideTransaction(t *testing.T) {
 			c := openMain(t, cluster, mainKind, name)
 			c.executeStatements(formatAttach(cluster, name), createOtherItems, "PRAGMA "+prefix+"locking_mode=EXCLUSIVE",
 				"BEGIN", "INSERT INTO entry VALUES (1)", "PRAGMA locking_mode=NORMAL", "COMMIT", countOtherItems)
-			err := openPool(t, cluster, name+"?_busy_timeout=0").Ping()
-			if prefix != "" {
-				knownbug.ExpectFailure(t, "an unqualified locking_mode=NORMAL inside a transaction of a database that was set by name", err)
-				return
+			require.NoError(t, openPool(t, cluster, name+"?_busy_timeout=0").Ping())
+			for statement, expectedCode := range map[string]sqlite3.ErrNo{
+				"pragma /* all */ \"Locking_Mode\" ('normal');": 0,
+				"PRAGMA main.locking_mode=NORMAL":               sqlite3.ErrBusy,
+				"PRAGMA locking_mode=NORMALLY":                  sqlite3.ErrBusy,
+			} {
+				c.executeStatements("PRAGMA other.locking_mode=EXCLUSIVE", "BEGIN", "DELETE FROM entry", statement, "COMMIT", countOtherItems)
+				require.Equal(t, expectedCode, getCode(openPool(t, cluster, name+"?_busy_timeout=0").Ping()), statement)
 			}
-			require.NoError(t, err)
 		})
 	})
 }

@@ -137,6 +137,7 @@ typedef struct picket_file {
     picket_write_filter written;
     picket_failed_transaction failed_transaction;
     picket_trace_hook attachment_hook; // See late_attachment.c.
+    picket_trace_hook mode_hook;       // See locking_mode.c.
     picket_blocked_statement blocked;
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.

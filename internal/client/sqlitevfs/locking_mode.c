@@ -7,6 +7,7 @@
 
 #include "failure.h"
 #include "glue.h"
+#include "statement_kind.h"
 
 // Set while this file runs a PRAGMA, which must reach SQLite unchanged.
 static __thread bool is_nested;
@@ -186,6 +187,17 @@ int picket_replace_page_getter(picket_file *file, sqlite_page_getter *getter, bo
     return ABI_OK;
 }
 
+// An unqualified NORMAL does not change even the default mode, if EXCLUSIVE was set by name.
+static int handle_trace_event(unsigned event, void *context, void *subject, void *detail) {
+    picket_file *file = context;
+    picket_trace_hook hook = file->mode_hook; // The application's callback can close file.
+    if (event == ABI_TRACE_STMT && picket_is_unqualified_normal_mode(hook.sqlite->sql(subject))) {
+        file->is_exclusive = has_exclusive_wal(file);
+    }
+    picket_forward_trace_event(&hook, event, subject, detail);
+    return 0;
+}
+
 // Precedes each transaction, and may be repeated at its start.
 int picket_suspend_exclusive_mode(picket_file *file) {
     file->is_restarting = false;
@@ -219,6 +231,11 @@ int picket_suspend_exclusive_mode(picket_file *file) {
         file->vfs->sqlite.file_control(*file->connection, picket_find_schema(file),
                                        PICKET_FCNTL_FOLLOW_DEFAULT_MODE, NULL);
     }
+    if (file->is_exclusive && is_attached && !file->follows_default) {
+        picket_remove_trace_hook(&file->mode_hook);
+        (void)picket_install_trace_hook(&file->mode_hook, &file->vfs->sqlite, *file->connection,
+                                        (picket_trace_target){handle_trace_event, file});
+    }
     file->is_exclusive |= has_exclusive_wal(file);
     return ABI_OK;
 }
@@ -229,5 +246,6 @@ void picket_resume_exclusive_mode(picket_file *file) {
         picket_reclaim_exclusive_mode(file);
         file->pager->exclusiveMode = file->is_exclusive;
         file->is_mode_suspended = false;
+        picket_remove_trace_hook(&file->mode_hook);
     }
 }

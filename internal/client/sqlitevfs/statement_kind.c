@@ -56,3 +56,19 @@ picket_statement_kind picket_classify_statement(const char *sql) {
     }
     return STATEMENT_OTHER;
 }
+
+// SQLite accepts a name or a value in any kind of quotes.
+static const char *skip_word(const char *sql, const char *word) {
+    static const char quotes[] = "'\"`[]";
+    sql = skip_separators(sql);
+    sql = skip_keyword(sql + strspn(sql, quotes), word);
+    return sql == NULL ? NULL : skip_separators(sql + strspn(sql, quotes));
+}
+
+bool picket_is_unqualified_normal_mode(const char *sql) {
+    const char *name = sql != NULL ? skip_keyword(sql, "PRAGMA") : NULL;
+    const char *separator = name != NULL ? skip_word(name, "LOCKING_MODE") : NULL;
+    size_t length = separator != NULL ? strspn(separator, "=(") : 0;
+    const char *end = length > 0 ? skip_word(separator + length, "NORMAL") : NULL;
+    return end != NULL && (*end == '\0' || *end == ')');
+}

@@ -1,6 +1,8 @@
 #ifndef PICKET_STATEMENT_KIND_H
 #define PICKET_STATEMENT_KIND_H
 
+#include <stdbool.h>
+
 typedef enum {
     STATEMENT_OTHER,
     STATEMENT_BEGIN,
@@ -15,5 +17,8 @@ typedef enum {
 // Classifies the first statement of sql, which may be NULL. It is exact for a valid statement.
 picket_statement_kind picket_classify_statement(const char *sql)
     __attribute__((visibility("hidden")));
+
+// Reports whether the valid statement sql is PRAGMA locking_mode=NORMAL, without a schema.
+bool picket_is_unqualified_normal_mode(const char *sql) __attribute__((visibility("hidden")));
 
 #endif
