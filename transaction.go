@@ -54,7 +54,11 @@ func (t *transaction) Commit() error {
 	if err := t.connection.endFailedTransaction(); err != nil {
 		return err
 	}
-	return t.Tx.Commit()
+	err := t.Tx.Commit()
+	if err != nil {
+		t.connection.handle.ReleaseRetainedLock()
+	}
+	return err
 }
 
 func (t *transaction) Rollback() error {
@@ -84,6 +88,7 @@ func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (
 		}
 	}()
 	if result, err = run(); err != nil {
+		c.handle.ReleaseRetainedLock()
 		return result, err
 	}
 	hasSucceeded, c.expectsRollback = true, false

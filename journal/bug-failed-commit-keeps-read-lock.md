@@ -1,6 +1,6 @@
 # A failed COMMIT beside FTS5 and R*Tree keeps the read lock
 
-A model that tested nested statements wrote to an FTS5 table and then to an R*Tree in one transaction, and ran `COMMIT` in an outage. After the outage, the commits of the process's other connections gave `SQLITE_BUSY` until the first connection ran a statement. That statement can fail once with `SQLITE_IOERR`. No data is lost. Release 0.2.0 has it too. It is not fixed.
+A model that tested nested statements wrote to an FTS5 table and then to an R*Tree in one transaction, and ran `COMMIT` in an outage. After the outage, the commits of the process's other connections gave `SQLITE_BUSY` until the first connection ran a statement. That statement can fail once with `SQLITE_IOERR`. No data is lost. Release 0.2.0 has it too. So does a `COMMIT` that gets `SQLITE_FULL`.
 
 ## Cause
 
@@ -12,6 +12,18 @@ A read ends the leftover transaction, so the attempt ran `PRAGMA schema_version`
 
 A release of the lock behind SQLite's back was not built. The pager would keep its cached pages and answer from them after another connection's commit.
 
+## Fix
+
+The connectors run that read (`retained_lock.c`), if the connection has a read transaction but neither a statement nor a `BEGIN`. Python and Go do so after a failed call. PHP, Node.js and Java do so at the profile event of a `COMMIT` or a write, which follows its rollback.
+
+## What remains
+
+C, Ruby, APSW and the shell have neither a wrapper nor a profile callback of the extension. SQLite reports the end of a statement only to a callback that was set at its start, so one that the failure installs comes too late.
+
+## Cost
+
+Each statement in PHP, Node.js and Java asks for the state of the transaction. This was not measured.
+
 ## Tests
 
-`TestKnownBugFailedCommitKeepsReadLock` expects the failure.
+`TestCommitInOutageReleasesReadLock` (Python) and `TestFailedCommitReleasesReadLock` (Go, PHP and Node.js) fail without the fix. The second also shows what remains. Java has no test.

@@ -48,13 +48,17 @@ Release 0.2.1 stored `None` there during the call, which a callback then read on
 - An anonymous subclass cannot be pickled, so its `__reduce__` gives an `int`. Only a test of the exact type, as in `marshal` or an adapter for `int`, tells it apart.
 - A second exact `int` with a small value would need the private layout of integers, which changed in 3.12. That was not built.
 
+## A statement in an SQL function
+
+An SQL function of a `SELECT` ran another kind of statement while a second thread wrote. The function held SQLite's mutex and waited for the lock, whose owner waited for the mutex, so it failed after 30 s.
+
+A thread that holds the mutex now never waits for the lock. The owner can run nothing meanwhile, so the function's statement goes first. It raises `SQLITE_BUSY` at once in the two cases where that is unsafe:
+the connection has an unfinished write, whose commit it would share, or the owner runs the same text, and may have bound the parameters of that cached statement.
+
 ## What remains
 
-This needs `check_same_thread=False` and a Picket database.
-
-- An SQL function of a `SELECT` runs another kind of statement while a second thread writes. The function holds SQLite's mutex and waits for the lock, whose owner waits for the mutex, so it fails after 30 s.
-  I rejected skipping the lock within `sqlite3_step`: the owner can be between the rows of a write, and the function's write would then return without a commit. With 0.2.0 and Python 3.13, the tester's program hung.
-  The test's script hangs with Python 3.14.8 and SQLite 3.54.1, also on 0.2.1, and finished in one run without the extension. The owner probably waits for the mutex with the GIL held, so the timeout cannot run.
+Python binds parameters with the GIL held, and so waits for the mutex while the other thread's function waits for the GIL. That deadlock needs no extension: `shared_binding.py` without its load hangs on a database in memory, with Python 3.11 and 3.15.
+The wait is within the module's own call of SQLite, where no wrapper can release the GIL. If the lock's owner held the mutex for its whole call instead, each fetch of another thread would cause the same deadlock. `TestKnownBugPythonDeadlocksBesideAFunction` shows it.
 
 A write in a converter of a cursor that has outlasted a rollback is refused, because that cursor cannot be buffered during its own fetch.
 
@@ -67,7 +71,7 @@ The lock also slows `executemany` on a shared connection: four threads took 3.6 
 ## Tests
 
 In `commits.py`: `check_shared_cursor_is_not_fetched`, `check_discarded_blob_is_reported`, `check_executemany_leaves_cached_statement`, `check_commit_in_destructor_of_other_thread`, `check_cleared_error`, `check_last_row_id_in_adapter` and `check_buffered_rows`.
-`TestPythonCallbacksUseASharedConnection` fails with `None` as the marker, and expects the remaining case to fail. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.
+`TestPythonCallbacksUseASharedConnection` fails with `None` as the marker, and if a function waits for the lock. I ran the tester's scripts with Python 3.10, 3.11, 3.13 and free-threaded 3.14.
 
 `TestOldPythonReportsFailedScripts` runs on Python 3.10, and its script also passes on 3.8 and 3.9. It compares traces, exceptions and rows with the module's own, and has a case for each failed attempt.
 Its race needs two cores, so a busy machine can miss a regression, but cannot fail correct code.

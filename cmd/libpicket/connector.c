@@ -22,6 +22,7 @@
 #include "register.h"
 #include "ruby.h"
 #include "shell.h"
+#include "statement_kind.h"
 
 typedef bool database_filter(sqlite3 *connection, const abi_function *slots, const char *schema);
 
@@ -119,6 +120,17 @@ bool picket_end_abandoned_transaction(sqlite3 *connection, const abi_function *s
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     return sqlite.get_autocommit(connection) || !picket_has_database(connection, slots) ||
            sqlite.exec(connection, "ROLLBACK", NULL, NULL, NULL) == ABI_OK;
+}
+
+void picket_check_retained_lock(const abi_function *slots, void *statement) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    sqlite3 *connection = picket_get_connection(slots, statement);
+    if (sqlite.txn_state(connection, NULL) == ABI_TXN_READ &&
+        (!sqlite.stmt_readonly(statement) ||
+         picket_classify_statement(sqlite.sql(statement)) == STATEMENT_COMMIT) &&
+        picket_has_database(connection, slots)) {
+        picket_release_retained_lock(&sqlite, connection);
+    }
 }
 
 void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots,

@@ -45,6 +45,10 @@ bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots);
 // Returns false if the rollback fails.
 bool picket_end_abandoned_transaction(sqlite3 *connection, const abi_function *slots);
 
+// Is for the profile event of statement. It calls picket_release_retained_lock if that may have
+// committed.
+void picket_check_retained_lock(const abi_function *slots, void *statement);
+
 // Sets a flag of this thread, by which a hook signals a wrapper, and returns its previous value.
 bool picket_swap_thread_flag(bool value);
 

@@ -133,6 +133,7 @@ static int handle_statement_end(unsigned event, void *context, void *statement, 
                visit_connection_config(is_ensuring_autocommit)) {
         picket_revoke_pending_writes(connection, slots); // One of them has prevented the COMMIT.
     }
+    picket_check_retained_lock(slots, statement);
     picket_record_borrower(slots, statement);
     return 0;
 }

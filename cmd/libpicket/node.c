@@ -242,9 +242,12 @@ static int refuse_deferred_write(unsigned event, void *context, void *statement,
     const abi_function *slots = context;
     sqlite3 *connection = picket_get_connection(slots, statement);
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    if (event == ABI_TRACE_PROFILE) {
+        picket_check_retained_lock(slots, statement);
+        return 0;
+    }
     // The VFS does not see the SQLITE_BUSY of an attached local file.
-    if (event == ABI_TRACE_STMT &&
-        picket_reset_blocked_writes(&sqlite, connection, statement, text) &&
+    if (picket_reset_blocked_writes(&sqlite, connection, statement, text) &&
         !sqlite.stmt_readonly(statement) && sqlite.get_autocommit(connection) &&
         sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE &&
         picket_has_pending_write(connection, slots, picket_has_unread_row) &&
@@ -271,7 +274,7 @@ void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots
         run_script(isolate, wrap_builtin_script);
     }
     picket_set_rollback_hook(connection, slots, hook);
-    // The VFS needs the second event to reset a blocked statement at the end of a cursor.
+    // The VFS also needs the second event to reset a blocked statement at the end of a cursor.
     picket_set_trace_callback(connection, slots, ABI_TRACE_STMT | ABI_TRACE_PROFILE,
                               refuse_deferred_write);
 }

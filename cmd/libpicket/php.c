@@ -106,6 +106,7 @@ static int handle_trace_event(unsigned event, void *context, void *statement, vo
         return 0;
     }
     if (event == ABI_TRACE_PROFILE) {
+        picket_check_retained_lock(slots, statement);
         picket_swap_thread_flag(true);
     } else { // The VFS does not see the SQLITE_BUSY of an attached local file.
         abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};

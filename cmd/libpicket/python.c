@@ -130,7 +130,8 @@ static void *commit_and_verify(abi_function original, void *connection, void **v
     if (needs_lock) {
         result = picket_end_write(connection, result, NULL, outer_call);
     }
-    result = check_earlier_commits(result, connection);
+    result =
+        check_earlier_commits(picket_release_lock_after_failure(result, connection), connection);
     return result != NULL && picket_has_uncommitted_blob(connection)
                ? picket_check_commit(result, ABI_BUSY,
                                      "cannot commit: a writable blob of this connection is open")
@@ -193,7 +194,7 @@ static int set_mode(attribute_setter *original, const char *name, void *connecti
     }
     release_object(previous_value);
     void *result = picket_check_hidden_rollback(status == 0 ? get_none() : NULL, connection);
-    release_object(result);
+    release_object(picket_release_lock_after_failure(result, connection));
     return result == NULL ? -1 : 0;
 }
 

@@ -3,6 +3,7 @@
 #define _GNU_SOURCE
 #include "python_connection.h"
 
+#include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -430,6 +431,20 @@ bool picket_is_connection_idle(void *connection) {
     return inspect_connection(connection, watch_handle, NULL, INSPECT_IF_IDLE) != RESULT_NOT_IDLE;
 }
 
+// A mutex of SQLite starts with that of glibc, which the inspection has locked once more.
+static int get_callback_state(sqlite3 *handle, const void *unused) {
+    const pthread_mutex_t *mutex = CALL_SQLITE(void *, db_mutex, (sqlite3 *))(handle);
+    if (mutex == NULL || mutex->__data.__owner != gettid() || mutex->__data.__count < 2) {
+        return CALLBACK_NONE;
+    }
+    return has_pending_write(handle, has_sql) ? CALLBACK_BESIDE_WRITE : CALLBACK_WITHOUT_WRITE;
+}
+
+callback_state picket_get_callback_state(void *connection) {
+    int state = inspect_connection(connection, get_callback_state, NULL, INSPECT_IF_IDLE);
+    return state == RESULT_NOT_IDLE ? CALLBACK_NONE : state;
+}
+
 static int has_uncommitted_blob(sqlite3 *handle, const void *unused) {
     return is_autocommit(handle) && picket_has_uncommitted_change(handle, module_slots) &&
            has_pending_write(handle, is_blob);
@@ -445,6 +460,23 @@ int picket_roll_back_deferred_commit(void *connection) {
 
 static int end_transaction(sqlite3 *handle, const void *unused) {
     return is_autocommit(handle) ? ABI_OK : execute_sql(handle, "ROLLBACK");
+}
+
+static int release_retained_lock(sqlite3 *handle, const void *unused) {
+    const abi_function *slots = module_slots;
+    if (picket_has_database(handle, slots)) {
+        picket_release_retained_lock(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, handle);
+    }
+    return ABI_OK;
+}
+
+void *picket_release_lock_after_failure(void *result, void *connection) {
+    if (result == NULL) {
+        saved_exception exception = save_exception();
+        inspect_connection(connection, release_retained_lock, NULL, INSPECT_WITHOUT_GIL);
+        restore_exception(exception);
+    }
+    return result;
 }
 
 bool picket_take_hidden_rollback(void *connection) {

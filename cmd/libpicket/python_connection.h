@@ -23,6 +23,12 @@ typedef enum {
     CONNECTION_COMMIT_DEFERRED,
 } connection_state;
 
+typedef enum {
+    CALLBACK_NONE,
+    CALLBACK_WITHOUT_WRITE,
+    CALLBACK_BESIDE_WRITE, // The connection has an unfinished write.
+} callback_state;
+
 #pragma GCC visibility push(hidden)
 
 // The automatic extension calls this for each new connection. It needs no GIL.
@@ -65,12 +71,19 @@ connection_state picket_watch_connection(void *connection);
 // Reports whether connection is closed, or no other thread is within SQLite on it.
 bool picket_is_connection_idle(void *connection);
 
+// Says whether this thread holds the mutex of connection, as in an SQL function.
+callback_state picket_get_callback_state(void *connection);
+
 // Reports whether an open blob defers the commit of a Picket database in autocommit mode.
 bool picket_has_uncommitted_blob(void *connection);
 
 // Rolls back a deferred commit, unless a blob is open. Returns ABI_BUSY if it has, ABI_IOERR if
 // that has failed, and otherwise ABI_OK.
 int picket_roll_back_deferred_commit(void *connection);
+
+// Returns result, that of a call which can commit. If it is NULL, this calls
+// picket_release_retained_lock.
+void *picket_release_lock_after_failure(void *result, void *connection);
 
 // Reports, once, whether picket_notify_hidden_rollback has named connection. It then also rolls
 // back a transaction that has begun since.

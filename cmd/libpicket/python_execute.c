@@ -29,14 +29,19 @@ void *picket_check_hidden_rollback(void *result, void *connection) {
     return NULL;
 }
 
-bool picket_begin_write(void *connection, bool should_wait, python_call *outer_call) {
+static bool begin_write(void *connection, bool should_wait, const char *sql,
+                        python_call *outer_call) {
     sqlite3 *handle = picket_get_handle(connection);
     *outer_call = handle == NULL ? picket_suspend_call() : picket_begin_call(handle);
-    bool is_locked = picket_lock_connection(connection, should_wait);
+    bool is_locked = picket_lock_connection(connection, should_wait, sql);
     if (is_locked && should_wait) {
         picket_record_earlier_write(connection);
     }
     return is_locked;
+}
+
+bool picket_begin_write(void *connection, bool should_wait, python_call *outer_call) {
+    return begin_write(connection, should_wait, NULL, outer_call);
 }
 
 static bool check_unreported_failure(void *connection) {
@@ -49,7 +54,7 @@ static bool check_unreported_failure(void *connection) {
 
 bool picket_begin_statement(void *connection, const char *sql, python_call *outer_call) {
     picket_watch_django_requests(sql);
-    if (!picket_begin_write(connection, true, outer_call)) {
+    if (!begin_write(connection, true, sql, outer_call)) {
         return false;
     }
     picket_announce_python_statement(connection, sql);
@@ -64,7 +69,8 @@ void *picket_end_write(void *connection, void *result, void *cursor, python_call
         result = NULL;
     }
     result = picket_check_commit(result, picket_unlock_connection(connection), NULL);
-    return picket_check_commit(result, picket_end_call(outer_call), NULL);
+    result = picket_check_commit(result, picket_end_call(outer_call), NULL);
+    return picket_release_lock_after_failure(result, connection);
 }
 
 static _Atomic ptrdiff_t last_row_id_offset; // Of Cursor.lastrowid, or 0.
@@ -180,7 +186,7 @@ void *picket_execute_statement(fast_method *original, void *connection, void *se
 
 // The items of the list that get_next_parameters gets. It sets the iterator to None at its end,
 // and the last item to None once the iterator has returned parameters.
-enum { ITERATOR_INDEX, CONNECTION_INDEX, IS_EMPTY_INDEX };
+enum { ITERATOR_INDEX, CONNECTION_INDEX, SQL_INDEX, IS_EMPTY_INDEX };
 
 static void *get_list_item(void *list, ptrdiff_t index) {
     return CALL_HOST(void *, "PyList_GetItem", (void *, ptrdiff_t))(list, index);
@@ -195,9 +201,10 @@ static void *get_next_parameters(void *state, void *unused) {
     }
     // The iterator can run other statements, and wait for those of other threads.
     void *connection = get_list_item(state, CONNECTION_INDEX);
+    const char *sql = picket_get_text(get_list_item(state, SQL_INDEX));
     bool can_unlock = picket_watch_connection(connection) != CONNECTION_COMMIT_DEFERRED;
     if (can_unlock && picket_unlock_connection(connection) != ABI_OK) {
-        picket_lock_connection(connection, true);
+        picket_lock_connection(connection, true, sql);
         picket_raise_sqlite_error(ABI_IOERR, NULL);
         return NULL;
     }
@@ -211,7 +218,7 @@ static void *get_next_parameters(void *state, void *unused) {
     }
     picket_end_call(call);
     // Even without parameters: another thread may be running the same cached statement.
-    if (can_unlock && !picket_lock_connection(connection, true)) {
+    if (can_unlock && !picket_lock_connection(connection, true, sql)) {
         release_object(parameters);
         return NULL;
     }
@@ -253,7 +260,8 @@ void *picket_execute_many(fast_method *original, void *connection, void *self, v
         return original(self, values, count);
     }
     void *state = CALL_HOST(void *, "Py_BuildValue", (const char *, ...))(
-        "[NOi]", CALL_HOST(void *, "PyObject_GetIter", (void *))(values[1]), connection, true);
+        "[NOOi]", CALL_HOST(void *, "PyObject_GetIter", (void *))(values[1]), connection, values[0],
+        true);
     void *parameters = wrap_parameters(state), *result = NULL;
     if (parameters != NULL) {
         python_call outer_call;

@@ -6,6 +6,7 @@
 #include <semaphore.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/queue.h>
 #include <time.h>
 
@@ -15,6 +16,7 @@
 typedef struct lock_request {
     void *connection;
     sqlite3 *handle;
+    const char *sql;
     bool is_rolled_back;
     pthread_t thread;
     uint64_t sequence_number;
@@ -53,12 +55,14 @@ static lock_request *find_owner(void *connection) {
 }
 
 static lock_request *find_latest_request(void *connection) {
-    lock_request *request = TAILQ_LAST(get_queue(connection), request_queue);
-    while (request != NULL &&
-           !(request->connection == connection && pthread_equal(request->thread, pthread_self()))) {
-        request = TAILQ_PREV(request, request_queue, link);
+    lock_request *latest = NULL, *request;
+    TAILQ_FOREACH(request, get_queue(connection), link) {
+        if (request->connection == connection && pthread_equal(request->thread, pthread_self()) &&
+            (latest == NULL || request->sequence_number > latest->sequence_number)) {
+            latest = request;
+        }
     }
-    return request;
+    return latest;
 }
 
 // Returns the sequence number of the request with which another thread holds the lock, or 0.
@@ -104,7 +108,41 @@ static bool wait_for_lock(lock_request *request) {
     return true;
 }
 
-bool picket_lock_connection(void *connection, bool should_wait) {
+// Python caches one statement for each text, and the owner may have bound its parameters. The
+// caller holds queue_mutex.
+static bool shares_statement(lock_request *request, lock_request *owner) {
+    for (lock_request *other = owner; other != NULL && request->sql != NULL;
+         other = TAILQ_NEXT(other, link)) {
+        if (other->connection == request->connection &&
+            pthread_equal(other->thread, owner->thread) && other->sql != NULL &&
+            strcmp(other->sql, request->sql) == 0) {
+            return true;
+        }
+    }
+    return false;
+}
+
+// A callback must not wait for the owner, which needs SQLite's mutex to finish. For the same reason
+// the owner runs no statement until the callback has returned, so request can go first.
+static bool overtake_owner(lock_request *request, callback_state state) {
+    pthread_mutex_lock(&queue_mutex);
+    lock_request *owner = find_owner(request->connection);
+    bool is_granted = pthread_equal(owner->thread, request->thread);
+    if (!is_granted && state == CALLBACK_WITHOUT_WRITE && !shares_statement(request, owner)) {
+        is_granted = true;
+        TAILQ_REMOVE(get_queue(request->connection), request, link);
+        TAILQ_INSERT_BEFORE(owner, request, link);
+    }
+    pthread_mutex_unlock(&queue_mutex);
+    if (!is_granted) {
+        picket_raise_sqlite_error(ABI_BUSY,
+                                  "database is locked: another thread's unfinished statement on "
+                                  "this connection is waiting for this callback");
+    }
+    return is_granted;
+}
+
+bool picket_lock_connection(void *connection, bool should_wait, const char *sql) {
     lock_request *request = malloc(sizeof *request);
     if (request == NULL) {
         CALL_HOST(void *, "PyErr_NoMemory", (void))();
@@ -112,6 +150,7 @@ bool picket_lock_connection(void *connection, bool should_wait) {
     }
     *request = (lock_request){.connection = connection,
                               .handle = picket_get_handle(connection),
+                              .sql = sql,
                               .thread = pthread_self()};
     sem_init(&request->wakeup, 0, 0);
     pthread_mutex_lock(&queue_mutex);
@@ -120,8 +159,12 @@ bool picket_lock_connection(void *connection, bool should_wait) {
     bool is_owner = pthread_equal(find_owner(connection)->thread, request->thread);
     pthread_mutex_unlock(&queue_mutex);
     // Once Python is exiting, a daemon thread never releases its lock.
-    return is_owner || !should_wait || !CALL_HOST(int, "Py_IsInitialized", (void))() ||
-           picket_watch_connection(connection) == CONNECTION_UNWATCHED || wait_for_lock(request);
+    if (is_owner || !should_wait || !CALL_HOST(int, "Py_IsInitialized", (void))() ||
+        picket_watch_connection(connection) == CONNECTION_UNWATCHED) {
+        return true;
+    }
+    callback_state state = picket_get_callback_state(connection);
+    return state == CALLBACK_NONE ? wait_for_lock(request) : overtake_owner(request, state);
 }
 
 int picket_unlock_connection(void *connection) {

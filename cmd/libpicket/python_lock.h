@@ -12,7 +12,8 @@
 
 // Queues a request, and waits for the lock if should_wait is true and connection has a Picket
 // database. Returns false with an exception. Call picket_unlock_connection in either case.
-bool picket_lock_connection(void *connection, bool should_wait);
+// sql is the text of the cached statement that the caller will run, or NULL.
+bool picket_lock_connection(void *connection, bool should_wait, const char *sql);
 
 // Removes this thread's latest request. Returns ABI_IOERR if another thread has rolled back an
 // implicit transaction while that request held the lock, and otherwise ABI_OK.

@@ -103,12 +103,18 @@ func TestPythonCallbacksUseASharedConnection(t *testing.T) {
 		return strings.TrimSpace(runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/shared_callbacks.py"), harness.BuildExtension(t), callback)))
 	}
 	require.Equal(t, adapterRowIDs, runCallback("adapter"))
-	var violation error
-	if output := runCallback("function"); output != "1" {
-		require.Equal(t, "user-defined function raised exception", output)
-		violation = fmt.Errorf("the function gave %q, expected 1", output)
+	require.Equal(t, "(1, [(3,), (2,)])", runCallback("function"))
+	require.Equal(t, "('SQLITE_BUSY', [(2,)])", runCallback("statement"))
+}
+
+func TestKnownBugPythonDeadlocksBesideAFunction(t *testing.T) {
+	t.Parallel()
+	command := startCluster(t).NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/shared_binding.py"), harness.BuildExtension(t), "file:orders?vfs=picket")
+	output, err := command.CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), "Timeout")
 	}
-	knownbug.ExpectFailure(t, "a Python callback cannot use its shared connection", violation)
+	knownbug.ExpectFailure(t, "Python binds a parameter with the GIL held while an SQL function needs the GIL", err)
 }
 
 func TestPythonRaisesNothingForARestartedWrite(t *testing.T) {

@@ -55,6 +55,10 @@ void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, 
 bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
                                  sqlite3_stmt *current, const char *text);
 
+// Follows a statement that may have failed to commit, under the mutex of connection. It can replace
+// the error of connection.
+void picket_release_retained_lock(const abi_routines *sqlite, sqlite3 *connection);
+
 #pragma GCC visibility pop
 
 #endif

@@ -2,7 +2,7 @@
 
 Usage: shared_callbacks.py EXTENSION_PATH CASE
 
-CASE is "adapter" or "function". It prints what the callback has read, or the error.
+CASE is "adapter", "function" or "statement". It prints what the callback has read, or the error.
 """
 
 import faulthandler
@@ -12,6 +12,8 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+
+INSERT = "INSERT INTO item VALUES (?)"
 
 
 def read_last_row_id_in_adapter() -> object:
@@ -34,8 +36,8 @@ def read_last_row_id_in_adapter() -> object:
     return row_ids
 
 
-def read_pragma_in_function() -> object:
-    """Runs a PRAGMA within a SELECT, while another thread's write waits for that SELECT."""
+def write_in_function(sql: str) -> object:
+    """Runs sql and a PRAGMA within a SELECT, while another thread's write waits for that SELECT."""
     has_write_started, is_in_function = threading.Event(), threading.Event()
 
     class Statement(str):
@@ -44,18 +46,21 @@ def read_pragma_in_function() -> object:
             is_in_function.wait()
             return super().__hash__()
 
-    def get_user_version() -> int:
+    def get_user_version() -> object:
         is_in_function.set()
+        try:
+            shared.execute(sql, (3,)).fetchall()
+        except sqlite3.OperationalError as error:
+            return error.sqlite_errorname
         return int(shared.execute("PRAGMA user_version").fetchone()[0])
 
     shared.create_function("get_user_version", 0, get_user_version)
     with ThreadPoolExecutor(1) as executor:
-        executor.submit(shared.execute, Statement("INSERT INTO item VALUES (2)"))
+        write = executor.submit(shared.execute, Statement(INSERT), (2,))
         has_write_started.wait()
-        try:
-            return shared.execute("SELECT get_user_version()").fetchone()[0]
-        except sqlite3.Error as error:
-            return error
+        [(result,)] = shared.execute("SELECT get_user_version()").fetchall()
+        write.result()
+    return result, shared.execute("SELECT id FROM item").fetchall()
 
 
 faulthandler.dump_traceback_later(120, exit=True)
@@ -64,4 +69,7 @@ loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 shared = sqlite3.connect(f"file:{sys.argv[2]}?vfs=picket", uri=True, isolation_level=None, check_same_thread=False)
 shared.executescript("CREATE TABLE item(id); PRAGMA user_version=1")
-print({"adapter": read_last_row_id_in_adapter, "function": read_pragma_in_function}[sys.argv[2]]())
+if sys.argv[2] == "adapter":
+    print(read_last_row_id_in_adapter())
+else:  # Both threads would use one cached statement for equal texts.
+    print(write_in_function(INSERT if sys.argv[2] == "statement" else INSERT + " RETURNING id"))

@@ -4,6 +4,7 @@ package linked
 
 /*
 #cgo CFLAGS: -I${SRCDIR}/..
+#include "failure.h"
 #include "register.h"
 
 #define DECLARE_FUNCTION(result, name, parameters) result sqlite3_##name parameters;
@@ -11,10 +12,11 @@ package linked
 
 ABI_ROUTINES(DECLARE_FUNCTION)
 
-static int register_linked_vfs(void) {
-    abi_routines routines = {ABI_ROUTINES(SET_FIELD)};
-    return picket_register_vfs(&routines);
-}
+static const abi_routines routines = {ABI_ROUTINES(SET_FIELD)};
+
+static int register_linked_vfs(void) { return picket_register_vfs(&routines); }
+
+static void release_retained_lock(sqlite3 *connection) { picket_release_retained_lock(&routines, connection); }
 */
 import "C"
 
@@ -34,3 +36,10 @@ var RegisterVFS = sync.OnceValue(func() error {
 	}
 	return nil
 })
+
+// ReleaseRetainedLock follows a failed call. It releases a read lock that no statement or transaction needs.
+func (h Handle) ReleaseRetainedLock() {
+	if h.connection != nil {
+		C.release_retained_lock(h.connection)
+	}
+}
