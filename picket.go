@@ -98,15 +98,21 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 }
 
 func (c *connector) awaitConnection(ctx context.Context, pending pendingOpen) (driver.Conn, error) {
-	if result, isFinished := c.opens.awaitOpen(ctx, pending); isFinished {
+	result, isFinished := c.opens.awaitOpen(ctx, pending)
+	if deadline, hasDeadline := ctx.Deadline(); isFinished && (result.err == nil || !hasDeadline || time.Now().Before(deadline)) {
 		return result.connection, result.err
 	}
+	<-ctx.Done() // The agent can notice the deadline first.
 	return nil, convertOpenError(fmt.Errorf("open database %q: %w", c.request.Name, ctx.Err()))
 }
 
 // openConnection takes over the reference to database, which is nil if the agent owns it.
 func (c *connector) openConnection(ctx context.Context, database *engine.Database) (driver.Conn, error) {
-	connection, handle, err := linked.OpenConnection(&c.driver.SQLite, c.uri)
+	uri := c.uri
+	if database == nil { // An abandoned open must not take the database from its owner.
+		uri += c.request.FormatDeadline(ctx)
+	}
+	connection, handle, err := linked.OpenConnection(&c.driver.SQLite, uri)
 	if err != nil && database == nil {
 		return nil, c.convertAgentError(ctx, err)
 	} else if err != nil {
