@@ -16,7 +16,7 @@ import (
 //   - A transaction that the holder of an sql.Conn has begun ends with that sql.Conn.
 //   - If an error has rolled back the transaction of an sql.Tx, its statements and its Commit fail.
 
-var errTransactionAborted = addResultCode(errors.New("picket: an earlier error has rolled back the transaction, expected Rollback"), int(sqlite3.ErrAbortRollback))
+var errTransactionAborted = errors.New("picket: an earlier error has rolled back the transaction, expected Rollback")
 
 // transaction is the driver.Tx of a Conn.
 type transaction struct {
@@ -24,6 +24,8 @@ type transaction struct {
 	connection *Conn
 	// isEndedByProgram is true after a statement of the program, such as COMMIT, has returned to autocommit mode.
 	isEndedByProgram bool
+	// hasLocalFailure says that another error than SQLITE_IOERR, such as a conflict, has rolled it back.
+	hasLocalFailure bool
 }
 
 // BeginTx implements driver.ConnBeginTx.
@@ -46,10 +48,18 @@ func (t *transaction) isAborted() bool {
 	return t != nil && !t.isEndedByProgram && t.connection.AutoCommit()
 }
 
+// getAbortError has the code SQLITE_IOERR if an outage may be the cause. No call sees the errors of Rows.Next.
+func (t *transaction) getAbortError() error {
+	if t.hasLocalFailure {
+		return addResultCode(errTransactionAborted, int(sqlite3.ErrAbortRollback))
+	}
+	return addResultCode(errTransactionAborted, int(sqlite3.ErrIoErr))
+}
+
 func (t *transaction) Commit() error {
 	t.connection.transaction = nil
 	if t.isAborted() {
-		return errTransactionAborted
+		return t.getAbortError()
 	}
 	if err := t.connection.endFailedTransaction(); err != nil {
 		return err
@@ -72,7 +82,7 @@ func (t *transaction) Rollback() error {
 // runCall calls run, which executes the statements of one call of database/sql. isRollback says that the first is a ROLLBACK.
 func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (result Result, err error) {
 	if c.transaction.isAborted() {
-		return result, errTransactionAborted
+		return result, c.transaction.getAbortError()
 	}
 	wasAutoCommit, hasSucceeded := c.AutoCommit(), false
 	if isRollback && wasAutoCommit && c.expectsRollback {
@@ -88,6 +98,9 @@ func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (
 		}
 	}()
 	if result, err = run(); err != nil {
+		if sqliteError, _ := errors.AsType[sqlite3.Error](err); c.transaction.isAborted() {
+			c.transaction.hasLocalFailure = sqliteError.Code != sqlite3.ErrIoErr
+		}
 		c.handle.ReleaseRetainedLock()
 		return result, err
 	}

@@ -29,7 +29,15 @@ A model that tested the fix found one regression and three other routes.
 - Nor did a full temporary file, which has no connection. The rollback hooks of Java and Python now report every rollback by SQLite.
 - Python's `set_trace_callback` displaced the callback between the failure and `rollback()`. Its wrapper installs that again.
 
+## The code of the refusal
+
+A model that compared the manual with the promises found that the refusal gave `SQLITE_ABORT` in an outage, where only `SQLITE_BUSY` and `SQLITE_IOERR` are promised.
+After `SQLITE_IOERR`, Java, Python's `autocommit=False` and Go's `sql.Tx` now get that code. `TestTransactionKeepsTheCodeOfItsOutage` and `check_missing_rollback` of `outages.py` fail without this.
+
 ## What remains
+
+After a failed `ROLLBACK TO` or `RELEASE`, other connectors still get `SQLITE_ABORT`. `SQLITE_IOERR` makes SQLite end the empty transaction, so a program that asks `sqlite3_get_autocommit` would run no `ROLLBACK`, and its writes would be refused forever.
+`SQLITE_BUSY` would make it repeat the write. The case `code` of `TestFailedTransactionStaysFailed` shows it.
 
 After `BEGIN` and an error, a write of a program that ignores the error is identical to that of one which has checked `sqlite3_get_autocommit`. In other connectors it commits alone, as on a local file.
 The same holds after a failed `ROLLBACK TO` in a transaction that `SAVEPOINT` began, since its program may never run `ROLLBACK`.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket"
+	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
@@ -141,6 +142,24 @@ func TestAbortedTransactionAcceptsNoStatement(t *testing.T) {
 			openConnection(t, cluster, database).expectOutput(countItems, "1")
 		})
 	}
+}
+
+func TestTransactionKeepsTheCodeOfItsOutage(t *testing.T) {
+	t.Parallel()
+	proxies, configPath := harness.StartCluster(t, "--monitors", "1", "--nodes", "3").StartMessageProxies()
+	pool := openPoolWithConfig(t, configPath, "orders")
+	_, err := pool.ExecContext(t.Context(), createItems)
+	require.NoError(t, err)
+	transaction, err := pool.BeginTx(t.Context(), nil)
+	require.NoError(t, err)
+	defer func() { _ = transaction.Rollback() }()
+	refuseRequests(proxies, true, true)
+	for _, statement := range []string{insertItem + "; COMMIT", insertItem} {
+		_, err = transaction.ExecContext(t.Context(), statement)
+		require.Equal(t, sqlite3.ErrIoErr, getCode(err), statement)
+	}
+	require.Equal(t, sqlite3.ErrIoErr, getCode(transaction.Commit()))
+	refuseRequests(proxies, false, false)
 }
 
 // Migration tools leave their sql.Tx in this way for a statement such as VACUUM.

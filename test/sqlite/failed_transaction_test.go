@@ -80,6 +80,14 @@ func TestFailedTransactionStaysFailed(t *testing.T) {
 			}
 		}
 	})
+	t.Run("code", func(t *testing.T) {
+		var violation error
+		if code := runCalls(t, "code", "delete", "plain", "BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TO a;=2"); code != "10" {
+			require.Equal(t, "4", code)
+			violation = errors.New("the write gives SQLITE_ABORT, expected SQLITE_IOERR")
+		}
+		knownbug.ExpectFailure(t, "a write after an outage and a failed ROLLBACK TO has another code", violation)
+	})
 	t.Run("ignored", func(t *testing.T) {
 		var violation error
 		if runCalls(t, "error", "delete", "plain", "BEGIN;1;!READ;2;-COMMIT") != "" {

@@ -223,7 +223,7 @@ int picket_reopen_file(picket_file *file) {
         return code == ABI_BUSY && file->wal != NULL ? ABI_BUSY_RECOVERY : code;
     }
     picket_failure_count++;
-    picket_record_transaction_failure(file);
+    picket_record_transaction_failure(file, ABI_IOERR);
     return picket_convert_failure(file, OP_START_TRANSACTION, ABI_IOERR_LOCK);
 }
 

@@ -165,14 +165,17 @@ static void start_watch(picket_file *file, bool has_local_cause) {
         failed->connection = connection;
         failed->state = state;
         failed->is_savepoint_transaction = picket_has_savepoint_transaction(&failed->hook);
-        failed->requires_rollback = false;
+        failed->requires_rollback = failed->has_io_error = false;
         failed->has_local_cause = has_local_cause;
         picket_failed_transaction_count++;
     }
 }
 
-// Is for a failure that can make SQLite roll back.
-void picket_record_transaction_failure(picket_file *file) { start_watch(file, false); }
+// Is for a failure that can make SQLite roll back. code is its primary result code.
+void picket_record_transaction_failure(picket_file *file, int code) {
+    start_watch(file, false);
+    file->failed_transaction.has_io_error |= code == ABI_IOERR;
+}
 
 void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection) {
     // The close of a connection rolls back without a statement.
@@ -223,13 +226,13 @@ int picket_record_lock_result(picket_file *file, int code) {
         picket_find_running_kinds(&file->vfs->sqlite, *file->connection) & 1u << STATEMENT_BEGIN &&
         find_record(&file->vfs->sqlite, *file->connection) == NULL &&
         picket_host_assumes_transaction()) {
-        picket_record_transaction_failure(file);
+        picket_record_transaction_failure(file, ABI_BUSY);
     }
     return code;
 }
 
 // Precedes a write lock. Unlike SQLITE_IOERR, SQLITE_ABORT keeps the empty transaction open, so a
-// program that checks for one runs ROLLBACK.
+// program that checks for one runs ROLLBACK. A connector that assumes one needs no such sign.
 int picket_check_failed_transaction(picket_file *file) {
     static const char cause[] = "an earlier failure has rolled back the transaction, expected "
                                 "ROLLBACK before the next write";
@@ -240,9 +243,14 @@ int picket_check_failed_transaction(picket_file *file) {
                             (failed->state == FAILURE_IN_RELEASE && !is_autocommit(failed)))) {
         return ABI_OK;
     }
-    picket_log(file->vfs, ABI_ABORT, cause);
+    int code = ABI_ABORT;
+    if (failed->has_io_error && failed->requires_rollback && requires_rollback(failed)) {
+        code = ABI_IOERR;
+        failed->state = FAILURE_ROLLED_BACK;
+    }
+    picket_log(file->vfs, code, cause);
     picket_set_thread_error(cause, sizeof cause);
-    return ABI_ABORT;
+    return code;
 }
 
 void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, const char *sql,

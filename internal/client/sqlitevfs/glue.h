@@ -67,6 +67,7 @@ typedef struct {
     bool is_savepoint_transaction;
     bool requires_rollback; // The connector does not notice a rollback by SQLite.
     bool has_local_cause;   // Such as a temporary file or a conflict. See picket_record_rollback.
+    bool has_io_error;
     bool is_in_own_statement;
 } picket_failed_transaction;
 
@@ -306,7 +307,7 @@ int picket_guard_counters(picket_file *file);
 int picket_await_counter(picket_file *file, const char *name);
 
 // failed_transaction.c
-void picket_record_transaction_failure(picket_file *file);
+void picket_record_transaction_failure(picket_file *file, int code);
 int picket_record_lock_result(picket_file *file, int code);
 int picket_check_failed_transaction(picket_file *file);
 void picket_forget_failed_transaction(picket_file *file);

@@ -183,7 +183,7 @@ int picket_call_file(picket_file *file, picket_call *call) {
     bool causes_rollback =
         (primary_code == ABI_IOERR && code != ABI_IOERR_SHORT_READ) || primary_code == ABI_FULL;
     if (causes_rollback && file->connection != NULL) {
-        picket_record_transaction_failure(file);
+        picket_record_transaction_failure(file, primary_code);
     }
     return causes_rollback && file->connection != NULL && may_be_nested(call)
                ? picket_convert_failure(file, call->operation, code)

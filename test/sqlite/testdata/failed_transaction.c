@@ -3,7 +3,8 @@
 //
 // SETUP is plain, traced (sqlite3_trace_v2), legacy (sqlite3_trace) or attached. CALLS are
 // separated by semicolons. Each is a statement, a number to insert, READ, BLOB or UNTRACE. A prefix
-// says that it fails in an outage (!), fails (-), or runs only in a transaction (?).
+// says that it fails in an outage (!), fails (-), prints its result code (=), or runs only in a
+// transaction (?).
 #include <ctype.h>
 #include <string.h>
 #include <unistd.h>
@@ -73,7 +74,7 @@ int main(int argument_count, char **arguments) {
     expect_result(connection, is_attached ? "PRAGMA other.picket_status" : "PRAGMA picket_status",
                   SQLITE_OK);
     for (char *call = strtok(arguments[5], ";"); call != NULL; call = strtok(NULL, ";")) {
-        char prefix = strchr("!-?", *call) != NULL ? *call++ : '\0';
+        char prefix = strchr("!-?=", *call) != NULL ? *call++ : '\0';
         if (prefix == '?' && sqlite3_get_autocommit(connection)) {
             continue;
         }
@@ -84,7 +85,9 @@ int main(int argument_count, char **arguments) {
         }
         int code = run_call(connection, call, &is_traced);
         unlink(outage_path);
-        if (prefix == '-') {
+        if (prefix == '=') {
+            printf("%d", code & 0xff);
+        } else if (prefix == '-') {
             expect_equal(call, code == SQLITE_ERROR || code == SQLITE_ABORT, 1);
         } else {
             expect_equal(call, code, prefix == '!' ? SQLITE_IOERR : SQLITE_OK);

@@ -61,6 +61,8 @@ def check_missing_rollback() -> None:
     with closing(open_database(autocommit=False)) as connection:
         insert_item(connection, "failed")
         fail_in_outage(connection.commit)
+        for _ in range(2):
+            checker.assertRaisesRegex(sqlite3.OperationalError, "disk I/O error", insert_item, connection, "refused")
         checker.assertRaises(sqlite3.Error, connection.executemany, "INSERT INTO item(value) VALUES (?)", [("many",)])
         checker.assertRaises(sqlite3.Error, connection.commit)
         checker.assertRaises(sqlite3.Error, connection.executescript, "INSERT INTO item(value) VALUES ('refused')")
