@@ -46,7 +46,7 @@ def write_in_function(sql: str) -> object:
             is_in_function.wait()
             return super().__hash__()
 
-    def get_user_version() -> object:
+    def get_user_version() -> int | str:
         is_in_function.set()
         try:
             shared.execute(sql, (3,)).fetchall()
