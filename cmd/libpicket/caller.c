@@ -9,8 +9,6 @@
 #include <string.h>
 #include <unwind.h>
 
-enum { MAX_FRAME_COUNT = 48 };
-
 typedef struct {
     uintptr_t function, caller, calling_function;
     int frame_count;
@@ -101,6 +99,25 @@ const void *picket_find_external_caller(const abi_function *slots) {
     object_search search = {find_object_base(&newest_copy), find_object_base(slots), NULL};
     _Unwind_Backtrace(visit_frame_object, &search);
     return search.caller;
+}
+
+bool picket_is_same_object(abi_function first, abi_function second) {
+    return find_object_base((const void *)first) == find_object_base((const void *)second);
+}
+
+static _Unwind_Reason_Code record_frame(struct _Unwind_Context *context, void *argument) {
+    call_stack *stack = argument;
+    abi_function function = (abi_function)_Unwind_GetRegionStart(context);
+    if (!picket_is_same_object(function, (abi_function)record_frame)) {
+        stack->functions[stack->count++] = function;
+    }
+    return stack->count < MAX_FRAME_COUNT ? _URC_NO_REASON : _URC_END_OF_STACK;
+}
+
+call_stack picket_get_call_stack(void) {
+    call_stack stack = {0};
+    _Unwind_Backtrace(record_frame, &stack);
+    return stack;
 }
 
 bool picket_add_copy(const abi_function *slots) {

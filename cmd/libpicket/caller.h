@@ -5,6 +5,14 @@
 
 #include "abi.h"
 
+enum { MAX_FRAME_COUNT = 48 };
+
+// The functions of a stack outside the extension, from the innermost one on.
+typedef struct {
+    abi_function functions[MAX_FRAME_COUNT];
+    int count;
+} call_stack;
+
 #pragma GCC visibility push(hidden)
 
 // Returns an address in the code that has called function, if this thread is within such a call,
@@ -20,6 +28,11 @@ bool picket_is_innermost(abi_function inner, abi_function outer);
 // Returns an address in the innermost caller that is in neither the extension nor the shared
 // object of slots, or NULL.
 const void *picket_find_external_caller(const abi_function *slots);
+
+call_stack picket_get_call_stack(void);
+
+// Reports whether one shared object or program contains both functions.
+bool picket_is_same_object(abi_function first, abi_function second);
 
 // Reports whether this thread is within an exported function whose symbol contains text.
 bool picket_has_named_caller(const char *text);

@@ -27,6 +27,7 @@ static void record_shell_open(void) {
     // A failed ATTACH keeps its connection.
     if (picket_is_shell() && picket_find_caller(picket_find_copy(NULL)[SLOT_step]) == NULL) {
         has_attempted_open = true;
+        picket_find_shell_functions();
     }
 }
 

@@ -29,6 +29,34 @@ static bool has_unchecked_failure;
 // The shell's private functions that run a dot-command, and the input that contains it.
 static abi_function command_function, input_function;
 
+// It is empty unless a statement has loaded the extension, and those two are still unknown.
+static call_stack load_stack;
+
+static bool is_on_load_stack(abi_function function) {
+    for (int index = 0; index < load_stack.count; index++) {
+        if (load_stack.functions[index] == function) {
+            return true;
+        }
+    }
+    return false;
+}
+
+// The stacks of that statement and of a dot-command part in the function that reads the input. If
+// they part in main, whose caller is in the C library, one of them was an argument.
+void picket_find_shell_functions(void) {
+    call_stack stack = load_stack.count > 0 ? picket_get_call_stack() : load_stack;
+    int index = 1;
+    while (index < stack.count && !is_on_load_stack(stack.functions[index])) {
+        index++;
+    }
+    if (index + 1 < stack.count &&
+        picket_is_same_object(stack.functions[index], stack.functions[index + 1])) {
+        command_function = stack.functions[index - 1];
+        input_function = stack.functions[index];
+        load_stack.count = 0;
+    }
+}
+
 static int find_shell_function(void *is_found, int column_count, char **values, char **names) {
     *(bool *)is_found |= values != NULL && strcmp(values[0], "shell_add_schema") == 0;
     return ABI_OK;
@@ -65,8 +93,12 @@ bool picket_detect_shell(sqlite3 *loader, const abi_function *slots) {
     if (is_found && !is_shell) {
         is_shell = true;
         setvbuf(stderr, error_line, _IOLBF, sizeof error_line - 1);
-        command_function = picket_find_calling_function(slots[SLOT_load_extension]); // .load
-        input_function = picket_find_calling_function(command_function);
+        if (picket_find_caller(slots[SLOT_step]) != NULL) {
+            load_stack = picket_get_call_stack();
+        } else {
+            command_function = picket_find_calling_function(slots[SLOT_load_extension]); // .load
+            input_function = picket_find_calling_function(command_function);
+        }
     }
     return is_found;
 }

@@ -15,6 +15,9 @@ bool picket_detect_shell(sqlite3 *loader, const abi_function *slots);
 // Reports whether picket_detect_shell has returned true.
 bool picket_is_shell(void);
 
+// Is for an open of a Picket database outside a statement, and so in a dot-command.
+void picket_find_shell_functions(void);
+
 // Reports, once, whether that line is the failure to open a URI with vfs=picket.
 bool picket_take_failed_open(void);
 

@@ -22,9 +22,10 @@ func TestShellReportsFailedReads(t *testing.T) {
 		creator.executeStatements(createItems, "INSERT INTO item(value) VALUES (zeroblob(3000)), (zeroblob(3000))")
 		creator.close()
 		loadCommand := ".load " + extensionPath
+		var loadArguments []string
 		// The last line of the output is 0 if no request has failed.
 		runShell := func(requestNumber int, input string, arguments ...string) (string, error) {
-			shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), arguments...)
+			shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), append(arguments, loadArguments...)...)
 			shell.Dir = t.TempDir()
 			shell.Stdin = strings.NewReader(fmt.Sprintf("%s\n.open file:%s?vfs=picket\nPRAGMA picket_fail_%d;\n%s\nPRAGMA picket_fail_0;\n", loadCommand, mode, requestNumber, input))
 			output, err := shell.Output()
@@ -74,9 +75,21 @@ func TestShellReportsFailedReads(t *testing.T) {
 		}
 		require.NoError(t, findWrongOutput())
 		loadCommand = "SELECT load_extension('" + extensionPath + "');"
+		require.NoError(t, findWrongOutput())
+		for _, input := range []string{countItems + ";\n" + countItems + ";", ".read " + scriptPath} {
+			output, err = runShell(1, input)
+			require.Error(t, err)
+			require.Equal(t, "\n0\n2\n1\n", output, "the shell must continue after a failed SQL statement")
+		}
+
+		loadArguments = []string{"-cmd", loadCommand}
+		loadCommand = ""
+		output, err = runShell(1, countItems+";\n"+countItems+";")
+		require.Error(t, err)
+		require.Equal(t, "\n0\n2\n1\n", output, "the shell must continue after a failed SQL statement")
 		violation := findWrongOutput()
-		t.Run("load by SQL", func(t *testing.T) {
-			knownbug.ExpectFailure(t, "after SELECT load_extension, a dot-command prints wrong output after a failed read", violation)
+		t.Run("load by an argument", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "after SELECT load_extension in an argument, a dot-command prints wrong output after a failed read", violation)
 		})
 	})
 }
