@@ -37,7 +37,10 @@ func (c *Cluster) NewHost() *Host {
 		if assert.NotRegexp(c.t, "DATA RACE|panic|fatal error", log) && c.t.Failed() {
 			c.t.Log(log)
 		}
-		assert.NoError(c.t, os.RemoveAll(directory))
+		links, _ := filepath.Glob(directory + ".claims-*") // The pattern is valid.
+		for _, path := range append(links, directory) {
+			assert.NoError(c.t, os.RemoveAll(path))
+		}
 	})
 	return h
 }

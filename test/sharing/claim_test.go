@@ -1,9 +1,12 @@
 package sharing_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,12 +23,27 @@ const takeoverURI = "orders?share=host&takeover=1"
 // hasClaims reports whether any worker of host has a claim on a database.
 func hasClaims(t *testing.T, host *harness.Host) bool {
 	t.Helper()
-	directory, err := os.Open(host.AgentDirectory)
+	const recordSize, stateOffset, releasedState = 48, 16, 1
+	paths, err := filepath.Glob(filepath.Join(host.AgentDirectory, "claims-*"))
 	require.NoError(t, err)
-	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	require.NoError(t, unix.FcntlFlock(directory.Fd(), unix.F_OFD_GETLK, &lock))
-	require.NoError(t, directory.Close())
-	return lock.Type != unix.F_UNLCK
+	return slices.ContainsFunc(paths, func(path string) bool {
+		file, err := os.Open(path)
+		if err != nil { // The agent deletes it after the worker's exit.
+			return false
+		}
+		defer func() { require.NoError(t, file.Close()) }()
+		content, _ := os.ReadFile(path)
+		return unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil && slices.ContainsFunc(slices.Collect(slices.Chunk(content, recordSize)), func(record []byte) bool {
+			return len(record) == recordSize && binary.NativeEndian.Uint64(record[stateOffset:]) > releasedState
+		})
+	})
+}
+
+func deleteAgentDirectory(t *testing.T, host *harness.Host) {
+	t.Helper()
+	require.NoError(t, os.RemoveAll(host.AgentDirectory))
+	require.NoError(t, os.Mkdir(host.AgentDirectory, 0o700))
+	require.NoError(t, os.Symlink(harness.BuildPicket(t), filepath.Join(host.AgentDirectory, "picket")))
 }
 
 // The worker that loses the database makes no call, so no agent learns of the loss from it.
@@ -49,9 +67,7 @@ func TestIdleWorkerKeepsItsServerFromTakingADatabaseBack(t *testing.T) {
 			case "kill-after":
 				killAgent(host)
 			case "delete-directory":
-				require.NoError(t, os.RemoveAll(host.AgentDirectory))
-				require.NoError(t, os.Mkdir(host.AgentDirectory, 0o700))
-				require.NoError(t, os.Symlink(harness.BuildPicket(t), filepath.Join(host.AgentDirectory, "picket")))
+				deleteAgentDirectory(t, host)
 			}
 			expectError(t, host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0"), sqlclient.CodeBusy, "", selectItems)
 			successor.MustExecute(insertItem(2))
@@ -102,6 +118,14 @@ func TestCloseDuringAPartitionKeepsTheClaim(t *testing.T) {
 			_, err := owner.Execute(selectItems)
 			require.Error(t, err, "the open has requested a handover")
 			successor.MustExecute(insertItem(2))
+
+			// A later ownership and its deliberate release do not undo the loss.
+			successor.MustClose()
+			owner.ExpectOutput(selectItems, "1,2")
+			owner.MustClose()
+			successor.MustExecute(insertItem(3))
+			expectError(t, owner, sqlclient.CodeBusy, "", selectItems)
+			successor.MustExecute(insertItem(4))
 		})
 	}
 }
@@ -112,7 +136,7 @@ func isRelease(message wire.Message) bool {
 }
 
 // The lock needs only read permission for the parent, so it stands for that of another user.
-func TestKnownBugLockOnTheParentDirectoryDisablesTakeover(t *testing.T) {
+func TestLockOnTheParentDirectoryLeavesTakeoverIntact(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t)
 	host := cluster.NewHost()
@@ -128,8 +152,61 @@ func TestKnownBugLockOnTheParentDirectoryDisablesTakeover(t *testing.T) {
 	}
 	require.NoError(t, takeDatabase("prices"))
 	require.NoError(t, unix.FcntlFlock(parent.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}))
-	if err = takeDatabase("orders"); err != nil {
+	require.NoError(t, takeDatabase("orders"))
+}
+
+// The kernel searches all locks of a file for each new one.
+func TestClaimsOfAWorkerNeedOneLock(t *testing.T) {
+	t.Parallel()
+	worker := harness.StartCluster(t, "--monitors", "1").NewHost().StartClient(harness.Extension, takeoverURI)
+	for index := range 3 {
+		worker.MustExecute(fmt.Sprintf("ATTACH 'file:other%d?vfs=picket&share=host&takeover=1' AS other%[1]d", index))
+	}
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", worker.GetProcessID()))
+	require.NoError(t, err)
+	lockCount := 0
+	for _, path := range paths {
+		info, _ := os.ReadFile(path) // The worker may have closed the descriptor.
+		lockCount += strings.Count(string(info), "\nlock:")
+	}
+	require.Equal(t, 1, lockCount)
+}
+
+func TestTakeoverWaitsForTheLeaseOfItsCrashedAgent(t *testing.T) {
+	t.Parallel()
+	host := harness.StartCluster(t, "--monitors", "1", "--lease", "2s").NewHost()
+	host.StartClient(harness.Extension, takeoverURI).MustExecute("CREATE TABLE item(id)", insertItem(1))
+	killAgent(host)
+	host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0").ExpectOutput(selectItems, "1")
+}
+
+func TestLossByAnotherWorkerCountsForTheServer(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	host := cluster.NewHost()
+	worker := host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0")
+	worker.MustExecute("CREATE TABLE item(id)")
+	worker.MustClose()
+	waitForFlag(t, "the end of the claim", func() bool { return !hasClaims(t, host) })
+	host.StartClient(harness.Extension, "orders?share=host").MustExecute(insertItem(1))
+	successor := cluster.StartClient(harness.Driver, "orders?takeover=1")
+	successor.MustExecute(insertItem(2))
+	expectError(t, worker, sqlclient.CodeBusy, "", selectItems)
+	successor.MustExecute(insertItem(3))
+}
+
+func TestKnownBugCloseWithoutALeaseCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	host := cluster.NewHost()
+	worker := host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0")
+	worker.MustExecute("CREATE TABLE item(id)")
+	stopAgent(host)
+	worker.MustClose()
+	cluster.StartClient(harness.Driver, "orders").MustExecute(insertItem(1))
+	_, err := worker.Execute(selectItems)
+	if err != nil {
 		require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
 	}
-	knownbug.ExpectFailure(t, "another user's lock on the parent of the agent's directory disables takeover=1", err)
+	knownbug.ExpectFailure(t, "takeover=1 is ignored although the other server has opened the database only after the close", err)
 }

@@ -39,7 +39,7 @@ func TestDrainLetsATransactionWaitForAnotherThread(t *testing.T) {
 
 func TestConnectionThatIsIdleDuringAWholeAgentContinues(t *testing.T) {
 	t.Parallel()
-	for _, event := range []string{"drain", "other-server", "crash"} {
+	for _, event := range []string{"drain", "other-server", "crash", "delete-directory"} {
 		t.Run(event, func(t *testing.T) {
 			t.Parallel()
 			cluster := harness.StartCluster(t, "--lease", "2s")
@@ -53,19 +53,22 @@ func TestConnectionThatIsIdleDuringAWholeAgentContinues(t *testing.T) {
 				other.MustClose()
 			}
 			host.StartClient(harness.Extension, "orders?share=host").MustExecute(insertItem(1))
-			if event == "crash" {
+			switch event {
+			case "crash":
 				killAgent(host)
-			} else {
+			case "delete-directory":
+				deleteAgentDirectory(t, host)
+			default:
 				stopAgent(host)
 			}
 			switch event {
-			case "drain":
+			case "drain", "crash":
 				idle.ExpectOutput(selectItems, "1")
 			case "other-server":
 				expectError(t, idle, sqlclient.CodeIOError, "must be closed", selectItems)
 			default:
 				_, err := idle.Execute(selectItems)
-				knownbug.ExpectFailure(t, "a connection that is idle during the whole life of an agent that crashes stays failed", err)
+				knownbug.ExpectFailure(t, "a connection that is idle during the whole life of an agent whose directory is deleted stays failed", err)
 			}
 		})
 	}

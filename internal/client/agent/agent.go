@@ -20,8 +20,9 @@ import (
 )
 
 const (
-	heartbeatInterval = engineabi.HeartbeatMilliseconds * time.Millisecond
-	pollInterval      = 10 * time.Millisecond
+	heartbeatInterval    = engineabi.HeartbeatMilliseconds * time.Millisecond
+	claimRemovalInterval = time.Second
+	pollInterval         = 10 * time.Millisecond
 )
 
 // Options configures an agent.
@@ -36,7 +37,7 @@ type Options struct {
 
 type server struct {
 	Options
-	locks      directoryLocks
+	claims     *claimFiles
 	mutex      sync.Mutex
 	sessions   map[*session]bool
 	isDraining bool
@@ -46,7 +47,6 @@ type server struct {
 
 // Run serves workers until ctx ends, the agent is idle, or its directory is deleted. It then releases all leases. The process must exit afterwards.
 func Run(ctx context.Context, options Options) (err error) {
-	engine.BecomeAgent()
 	var own endpoint
 	if options.InheritsEndpoint {
 		own = inheritEndpoint()
@@ -67,30 +67,30 @@ func Run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 	}
-	s := &server{Options: options, sessions: map[*session]bool{}, activityTime: time.Now()}
-	if s.locks, err = openDirectoryLocks(options.Directory); err != nil {
+	s := &server{Options: options, claims: findClaimFiles(options.Directory), sessions: map[*session]bool{}, activityTime: time.Now()}
+	lineageFile, err := os.OpenFile(filepath.Join(options.Directory, lineagesName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err := cmp.Or(err, engine.BecomeAgent(s.claims, lineageFile)); err != nil {
 		return err
 	}
-	lineagesPath := filepath.Join(options.Directory, lineagesName)
-	savedLineages, _ := os.ReadFile(lineagesPath) // The first agent finds none.
-	engine.RestoreLineages(savedLineages)
+	defer s.claims.removeEndedWorkers()
 	go s.acceptWorkers(listener)
+	removalTime := time.Now()
 	// Without its lock file a second agent could start, which would compete with this one for the leases.
 	for ticks := time.Tick(heartbeatInterval); ctx.Err() == nil && !s.isIdle() && isAtPath(own.lock, filepath.Join(s.Directory, lockName)); {
 		select {
 		case <-ctx.Done():
 		case <-ticks:
+			if time.Since(removalTime) >= claimRemovalInterval {
+				s.claims.removeEndedWorkers()
+				removalTime = time.Now()
+			}
 			if engine.MaintainDatabases(); options.InheritsEndpoint {
 				limitLog()
 			}
 		}
 	}
 	err = listener.Close()
-	if s.drainSessions(); isAtPath(own.lock, filepath.Join(s.Directory, lockName)) {
-		if err := os.WriteFile(lineagesPath, engine.EncodeLineages(), 0o600); err != nil {
-			engine.GetLogger().Warn("idle connections may not continue with the next agent", "error", err)
-		}
-	}
+	s.drainSessions()
 	return err
 }
 
@@ -138,7 +138,7 @@ func (s *server) removeSession(removed *session) {
 
 func (s *server) serveWorker(socket *net.UnixConn) {
 	defer func() { _ = socket.Close() }()
-	current, err := createSession(socket, s.Directory, s.locks)
+	current, err := createSession(socket, s.Directory, s.claims)
 	if err != nil {
 		_, _ = socket.Write([]byte(err.Error())) // The worker may have ended.
 		return

@@ -83,6 +83,13 @@ func receiveFiles(socket *net.UnixConn, packet []byte, names ...string) (packetS
 	return packetSize, files, nil
 }
 
+func closeFiles(files []*os.File) (err error) {
+	for _, file := range files {
+		err = errors.Join(err, file.Close())
+	}
+	return err
+}
+
 // isAtPath reports whether path names file.
 func isAtPath(file *os.File, path string) bool {
 	own, _ := file.Stat()

@@ -20,7 +20,7 @@ const (
 	lockName = "agent.pid"
 	// supervisedName exists if the last agent ran in the foreground, so that a service manager probably restarts it.
 	supervisedName = "agent.supervised"
-	// lineagesName has the last result of engine.EncodeLineages.
+	// lineagesName is the file of engine.BecomeAgent.
 	lineagesName = "agent.lineages"
 	logName      = "agent.log"
 )

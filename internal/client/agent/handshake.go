@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -36,20 +35,23 @@ func isDisconnected(socket *net.UnixConn) (isClosed bool) {
 	}) != nil || isClosed
 }
 
-// receiveSessionRequest returns an error unless the worker may use this agent. It sets locks.workerFiles, which the caller closes.
-func receiveSessionRequest(socket *net.UnixConn, directory string, locks *directoryLocks) (configPath string, processID int32, err error) {
+// receiveSessionRequest returns an error unless the worker may use this agent. It adds the worker's file to claims.
+func receiveSessionRequest(socket *net.UnixConn, directory string, claims *claimFiles) (configPath string, processID int32, holder *claimFile, err error) {
 	packet := make([]byte, 2*unix.PathMax)
-	size, files, readErr := receiveFiles(socket, packet, directory, filepath.Dir(directory))
-	locks.workerFiles = files
+	size, files, readErr := receiveFiles(socket, packet, "the worker's claims")
+	defer func() { _ = closeFiles(files) }() // The lock must end with the worker.
 	peer, err := getPeer(socket)
-	if size == 0 || err != nil { // A packet of another version can lack the descriptors.
-		return "", 0, cmp.Or(readErr, err, io.EOF)
+	if size == 0 || err != nil { // A packet of another version can lack the descriptor.
+		return "", 0, nil, cmp.Or(readErr, err, io.EOF)
 	}
 	if int(peer.Uid) != os.Geteuid() {
-		return "", 0, fmt.Errorf("the process has user ID %d, expected the agent's", peer.Uid)
+		return "", 0, nil, fmt.Errorf("the process has user ID %d, expected the agent's", peer.Uid)
 	}
 	configPath, err = decodeSessionRequest(packet[:size])
-	return configPath, peer.Pid, cmp.Or(checkDirectory(directory), err, readErr)
+	if err = cmp.Or(checkDirectory(directory), err, readErr); err == nil {
+		holder, err = claims.addFile(getDescriptorPath(files[0]))
+	}
+	return configPath, peer.Pid, holder, err
 }
 
 func decodeSessionRequest(packet []byte) (configPath string, err error) {

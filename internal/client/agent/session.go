@@ -33,7 +33,6 @@ type session struct {
 	cancel    context.CancelCauseFunc
 	worker    *engine.Worker
 	cache     *blockcache.Cache
-	locks     directoryLocks
 	// credentialPaths names the files that the worker presents.
 	credentialPaths config.Credentials
 
@@ -51,17 +50,11 @@ type session struct {
 	status      uint32
 }
 
-func createSession(socket *net.UnixConn, directory string, locks directoryLocks) (_ *session, err error) {
-	defer func() {
-		if err != nil {
-			locks.closeWorkerFiles()
-		}
-	}()
-	configPath, processID, err := receiveSessionRequest(socket, directory, &locks)
+func createSession(socket *net.UnixConn, directory string, claims *claimFiles) (_ *session, err error) {
+	configPath, processID, holder, err := receiveSessionRequest(socket, directory, claims)
 	if err != nil {
 		return nil, err
 	}
-	locks.processID = processID
 	settings, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, err
@@ -70,10 +63,10 @@ func createSession(socket *net.UnixConn, directory string, locks directoryLocks)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{socket: socket, locks: locks, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive, credentialPaths: settings.Credentials}
+	s := &session{socket: socket, startTime: clock.ReadBootTime(), processID: processID, released: make(chan struct{}), status: engineabi.SessionActive, credentialPaths: settings.Credentials}
 	s.channels.Store(new([]*channel))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
-	if s.worker, err = engine.NewWorker(s.ctx, s, locks, settings, configPath, credentials); err != nil {
+	if s.worker, err = engine.NewWorker(s.ctx, s, holder, settings, configPath, credentials); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -102,7 +95,6 @@ func createSession(socket *net.UnixConn, directory string, locks directoryLocks)
 
 func (s *session) freeResources() {
 	s.worker.Close()
-	s.locks.closeWorkerFiles()
 	s.lowerStatus(engineabi.SessionClosed)
 	if err := errors.Join(s.notifications.Close(), s.memory.closeRegions()); err != nil {
 		engine.GetLogger().Warn("cannot free a session", "error", err)
@@ -166,7 +158,6 @@ func (s *session) serveRequests() {
 	s.servers.Wait()
 	s.lowerStatus(engineabi.SessionClosed)
 	s.worker.ReleaseDatabases()
-	s.locks.closeWorkerFiles()
 	_ = s.socket.CloseWrite() // A worker's exit waits for this, unless the worker has ended.
 	close(s.released)
 	<-disconnected

@@ -23,6 +23,7 @@ var errClosed = fmt.Errorf("%w: the database is closed", quorum.ErrFailed)
 // process. Once it has failed, every operation on it fails.
 type Database struct {
 	key            databaseKey
+	serverKey      ServerKey
 	referenceCount int // Guarded by the registry's mutex.
 	// hasLockTimeout is false if the first connection's open has the default policy.
 	hasLockTimeout bool
@@ -93,9 +94,8 @@ func (d *Database) openVolume(ctx context.Context, open func() (*volume.Volume, 
 	}
 	if d.openError == nil && !d.isReader {
 		unsettledCommits.Delete(d.key)
-		if host.IsAgent {
-			d.joinLineage()
-		}
+		followsOwnLineage := host.IsAgent && d.joinLineage()
+		serverClaims.beginOwnership(d.serverKey, d.volume.GetLogMark(), d.volume.GetProvenance(), followsOwnLineage)
 	}
 	d.isOpenCanceled = d.openError != nil && ctx.Err() != nil
 }
@@ -155,8 +155,9 @@ func (d *Database) closeVolume() (err error) {
 		if d.openError != nil {
 			return
 		}
-		if d.handover.usesTakeover.Load() && !d.isReader {
-			d.recordOwnershipEnd()
+		if !d.isReader {
+			d.endClaimsIfReleased()
+			defer d.recordOwnershipEnd()
 		}
 		d.volume.CancelDelayedWrites()
 		d.commitMutex.Lock()
@@ -175,11 +176,8 @@ func (d *Database) GetFailure() error {
 }
 
 func (d *Database) setFailure(err error) {
-	// A close during a request gives the lease to the requester too.
-	if errors.Is(err, quorum.ErrTakenOver) || d.state.Status.Load()&engineabi.StatusHandover != 0 {
-		d.recordLoss()
-	} else {
-		d.resolvePendingLoss()
+	if d.state.Status.Load()&engineabi.StatusHandover != 0 {
+		d.handover.hasEndedDuringRequest.Store(true)
 	}
 	if d.failure.CompareAndSwap(nil, &err) && !errors.Is(err, errClosed) {
 		processRegistry.failureCount.Add(1)

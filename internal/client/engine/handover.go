@@ -26,9 +26,8 @@ type handoverState struct {
 	request *handoverRequest
 	// attemptMutex is held from the last check for running transactions to the outcome of the attempt.
 	attemptMutex sync.Mutex
-	// usesTakeover is set if any connection's URI has takeover=1.
-	usesTakeover atomic.Bool
-	claimants    claimantSet
+	// hasEndedDuringRequest is set by a close that gives the lease to the requester.
+	hasEndedDuringRequest atomic.Bool
 }
 
 // handoverRequest has the times of the first and the latest reply that reported a request.
@@ -130,55 +129,8 @@ func (d *Database) handOverVolume() (isHandedOver, isBlocked bool) {
 	}
 	defer d.endHandoverRequest()
 	processRegistry.failureCount.Add(1) // From the release on, pools must check their connections.
-	if isHandedOver = d.volume.HandOver(context.Background(), d.recordPendingLoss); isHandedOver {
+	if isHandedOver = d.volume.HandOver(context.Background(), func() {}); isHandedOver {
 		d.setFailure(errHandedOver)
 	}
 	return isHandedOver, false
-}
-
-// recordLoss keeps the process from asking for the database back.
-func (d *Database) recordLoss() {
-	if host.IsAgent {
-		d.updateClaims(lostClaim, true)
-		processRegistry.lostDatabases.CompareAndDelete(d.key, d)
-	} else if d.handover.usesTakeover.Load() {
-		processRegistry.lostDatabases.Store(d.key, nil)
-	}
-}
-
-// recordOwnershipEnd precedes the close of the volume. Only the close of a usable database with a valid lease is a deliberate release.
-// After any other end another server may own the database, so the claim remains until a later deliberate release.
-func (d *Database) recordOwnershipEnd() {
-	err := d.GetFailure()
-	if errors.Is(err, errClosed) {
-		// After a pause, the close can precede the renewal that would learn of another owner.
-		if err = d.volume.CheckLease(); errors.Is(err, quorum.ErrTakenOver) {
-			d.recordLoss()
-		}
-	}
-	if err == nil {
-		d.updateClaims(ownedClaim, false)
-		processRegistry.unreleasedDatabases.Delete(d.key)
-	} else if !host.IsAgent {
-		processRegistry.unreleasedDatabases.Store(d.key, nil)
-	}
-}
-
-// recordPendingLoss is recordLoss for a handover whose requester may still fail. It keeps the record of an earlier loss.
-func (d *Database) recordPendingLoss() {
-	if d.handover.usesTakeover.Load() {
-		processRegistry.lostDatabases.LoadOrStore(d.key, d)
-	}
-}
-
-// resolvePendingLoss runs at the end of the ownership, and cancels the record of recordPendingLoss if d has regained the lease.
-func (d *Database) resolvePendingLoss() {
-	if pending, _ := processRegistry.lostDatabases.Load(d.key); pending != d {
-		return
-	}
-	if hasRegainedLease := d.state.Volume.LeaseDeadline.Load() != 0; hasRegainedLease {
-		processRegistry.lostDatabases.CompareAndDelete(d.key, d)
-	} else {
-		d.recordLoss()
-	}
 }

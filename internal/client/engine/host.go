@@ -19,5 +19,8 @@ var host = Host{os.Getenv, func() bool { return false }, func() uint64 { return 
 // SetHost replaces the default, which suits a program without SQLite. It must precede every other use of the package.
 func SetHost(replacement Host) { host = replacement }
 
-// BecomeAgent prepares the process for NewWorker. It must precede every open.
-func BecomeAgent() { host.IsAgent, host.AreCallsDirect = true, func() bool { return false } }
+// BecomeAgent prepares the process for NewWorker. It must precede every open. lineageFile belongs to the engine from then on.
+func BecomeAgent(claims ClaimStore, lineageFile *os.File) error {
+	host.IsAgent, host.AreCallsDirect, serverClaims.store = true, func() bool { return false }, claims
+	return savedLineages.restoreLineages(lineageFile)
+}

@@ -1,82 +1,82 @@
 package engine
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"os"
 	"slices"
+	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 )
 
-// An exiting agent leaves its lineages to the next one, for the connections that stay idle during that one's whole life.
-// The format is a series of savedLineage in the machine's byte order, and then its CRC-32 with engineabi.AgentVersion as the initial value.
+// An agent writes each change of a lineage to a file at once, so that the next agent continues it after a crash too. A stale or missing record proves nothing.
+// A record is a savedLineage in the machine's byte order, and then its CRC-32 with engineabi.AgentVersion as the initial value.
 
 const maxSavedLineageCount = 1 << 16
 
-// lineageKey identifies a databaseKey in every agent.
-type lineageKey [16]byte
-
 type savedLineage struct {
-	Key                lineageKey
+	Key                ServerKey
 	OwnID, InheritedID uint64
 	LastMark           volume.LogMark
-	JoinTime           int64
 }
 
-func (r *registry) computeLineageKey(key databaseKey) lineageKey {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	var managerID keyringID
-	for id, candidate := range r.keyrings {
-		if candidate.manager == key.manager {
-			managerID = id
+var lineageRecordSize = binary.Size(savedLineage{}) + crc32.Size
+
+// lineageFile assigns the records of a file to keys.
+type lineageFile struct {
+	file *os.File
+
+	mutex        sync.Mutex
+	keys         []ServerKey
+	indexesByKey map[ServerKey]int
+}
+
+var savedLineages = lineageFile{indexesByKey: map[ServerKey]int{}}
+
+// restoreLineages precedes the first open. It ignores records that are damaged or of another version.
+func (f *lineageFile) restoreLineages(file *os.File) error {
+	content, err := io.ReadAll(io.LimitReader(file, int64(maxSavedLineageCount*lineageRecordSize)))
+	f.file = file
+	for record := range slices.Chunk(content, lineageRecordSize) {
+		saved, isValid := decodeLineage(record)
+		if isValid {
+			f.indexesByKey[saved.Key] = len(f.keys)
+			lineages.Store(saved.Key, &lineage{saved: saved})
 		}
+		f.keys = append(f.keys, saved.Key)
 	}
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", managerID, key.name))
-	return lineageKey(hash[:])
+	return err
 }
 
-// EncodeLineages follows the release of all databases. It omits all but the most recently opened ones.
-func EncodeLineages() []byte {
-	var saved []savedLineage
-	for key, value := range lineages.Range {
-		l := value.(*lineage)
-		l.mutex.Lock()
-		saved = append(saved, savedLineage{key.(lineageKey), l.ownID, l.inheritedID, l.lastMark, l.joinTime.Load()})
-		l.mutex.Unlock()
+// saveLineage replaces a random record if the file has maxSavedLineageCount others.
+func (f *lineageFile) saveLineage(saved savedLineage) {
+	f.mutex.Lock()
+	index, exists := f.indexesByKey[saved.Key]
+	if !exists {
+		if index = len(f.keys); index < maxSavedLineageCount {
+			f.keys = append(f.keys, saved.Key)
+		} else {
+			index = rand.IntN(maxSavedLineageCount)
+			delete(f.indexesByKey, f.keys[index])
+		}
+		f.keys[index], f.indexesByKey[saved.Key] = saved.Key, index
 	}
-	slices.SortFunc(saved, func(left, right savedLineage) int { return cmp.Compare(right.JoinTime, left.JoinTime) })
-	return encodeLineages(saved[:min(len(saved), maxSavedLineageCount)])
+	f.mutex.Unlock()
+	_, _ = f.file.WriteAt(encodeLineage(saved), int64(index*lineageRecordSize)) // A full file system must not fail a commit.
 }
 
-// RestoreLineages precedes the first open. It ignores content that is damaged or of another version.
-func RestoreLineages(content []byte) {
-	for _, saved := range decodeLineages(content) {
-		l := &lineage{ownID: saved.OwnID, inheritedID: saved.InheritedID, lastMark: saved.LastMark}
-		l.joinTime.Store(saved.JoinTime)
-		lineages.Store(saved.Key, l)
+func encodeLineage(saved savedLineage) []byte {
+	record, _ := binary.Append(make([]byte, 0, lineageRecordSize), binary.NativeEndian, saved) // All fields have a fixed size.
+	return binary.NativeEndian.AppendUint32(record, crc32.Update(engineabi.AgentVersion, crc32.IEEETable, record))
+}
+
+func decodeLineage(record []byte) (saved savedLineage, isValid bool) {
+	if _, err := binary.Decode(record, binary.NativeEndian, &saved); err != nil || !slices.Equal(record, encodeLineage(saved)) {
+		return savedLineage{}, false
 	}
-}
-
-func computeLineageChecksum(records []byte) uint32 {
-	return crc32.Update(engineabi.AgentVersion, crc32.IEEETable, records)
-}
-
-func encodeLineages(saved []savedLineage) []byte {
-	records, _ := binary.Append(nil, binary.NativeEndian, saved) // All fields have a fixed size.
-	return binary.NativeEndian.AppendUint32(records, computeLineageChecksum(records))
-}
-
-func decodeLineages(content []byte) []savedLineage {
-	size, recordSize := len(content)-crc32.Size, binary.Size(savedLineage{})
-	if size < 0 || size%recordSize != 0 || binary.NativeEndian.Uint32(content[size:]) != computeLineageChecksum(content[:size]) {
-		return nil
-	}
-	saved := make([]savedLineage, size/recordSize)
-	_, _ = binary.Decode(content, binary.NativeEndian, saved) // The size fits.
-	return saved
+	return saved, true
 }

@@ -11,13 +11,16 @@ import (
 func FuzzSavedLineagesNeedTheirChecksum(f *testing.F) {
 	f.Add([]byte{1, 2, 3}, uint64(7), uint16(9))
 	f.Fuzz(func(t *testing.T, arbitrary []byte, id uint64, bitIndex uint16) {
-		if decoded := decodeLineages(arbitrary); decoded != nil {
-			require.Equal(t, arbitrary, encodeLineages(decoded))
+		if decoded, isValid := decodeLineage(arbitrary); isValid {
+			require.Equal(t, arbitrary, encodeLineage(decoded))
 		}
-		expected := []savedLineage{{Key: lineageKey{1}, OwnID: id, InheritedID: id + 1, LastMark: volume.LogMark{LSN: 2, Checksum: 3, Epoch: 4}, JoinTime: 5}}
-		content := encodeLineages(expected)
-		require.Equal(t, expected, decodeLineages(content))
+		expected := savedLineage{Key: ServerKey{1}, OwnID: id, InheritedID: id + 1, LastMark: volume.LogMark{LSN: 2, Checksum: 3, Epoch: 4}}
+		content := encodeLineage(expected)
+		actual, isValid := decodeLineage(content)
+		require.True(t, isValid)
+		require.Equal(t, expected, actual)
 		content[int(bitIndex/8)%len(content)] ^= 1 << (bitIndex % 8)
-		require.Empty(t, decodeLineages(content))
+		_, isValid = decodeLineage(content)
+		require.False(t, isValid)
 	})
 }

@@ -70,12 +70,13 @@ func (s *Session) openNewFile(c Call) (*file, error) {
 	if err != nil {
 		return nil, err
 	}
-	if request.usesTakeover() {
-		if err := database.addClaimant(s.worker); err != nil {
-			return nil, request.recordError(errors.Join(err, database.Release()))
+	f, err := createFile(database, request, c.State)
+	if err == nil && request.usesTakeover() {
+		if err := f.addClaim(s.worker); err != nil {
+			return nil, request.recordError(errors.Join(err, f.close()))
 		}
 	}
-	return createFile(database, request, c.State)
+	return f, err
 }
 
 // createFile takes over the reference to database. sharedState is nil except for a worker.

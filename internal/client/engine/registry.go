@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,6 +26,19 @@ type databaseKey struct {
 	name    string
 }
 
+// ServerKey identifies a databaseKey in every agent, or within a process without one.
+type ServerKey [16]byte
+
+// computeServerKey accepts a nil worker.
+func computeServerKey(key databaseKey, worker *Worker) ServerKey {
+	var managerID any = fmt.Sprintf("%p", key.manager)
+	if worker != nil {
+		managerID = worker.keyring.id
+	}
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", managerID, key.name))
+	return ServerKey(hash[:])
+}
+
 // registry holds the clusters and open databases of the process. Only opening,
 // closing and the transactions of the agent's readers lock it.
 type registry struct {
@@ -37,15 +51,6 @@ type registry struct {
 	// keyrings replaces those three in the agent.
 	keyrings  map[keyringID]*keyring
 	databases map[databaseKey]*Database
-
-	// lostDatabases has the key of each database that the process opened with takeover=1, and then lost to another
-	// owner. The parameter has no effect for them, because a pool or a framework would reconnect with the same URI.
-	// The value is nil, or a Database that has released its lease for a handover and may regain it.
-	// The agent has only the latter; see worker_takeovers.go.
-	lostDatabases sync.Map
-	// unreleasedDatabases is the ownedClaim of a process without an agent. It has the key of each database whose last ownership
-	// with takeover=1 has ended without a deliberate release.
-	unreleasedDatabases sync.Map
 
 	isExiting    atomic.Bool
 	failureCount atomic.Uint64
@@ -118,15 +123,16 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		return openReader(ctx, key, request.getLockName())
 	}
 	startTime, lockTimeout, usesTakeover := time.Now(), options.LockTimeout, options.RequestsHandover
-	// A handover takes more than one round trip. lock_timeout=0 then applies once the process has lost the database.
-	if usesTakeover && lockTimeout != nil && *lockTimeout == 0 && !r.hasLostDatabase(key, request.worker) {
-		options.LockTimeout, lockTimeout = nil, nil
-	}
+	// A handover takes more than one round trip. lock_timeout=0 then applies only to a database that another server has taken.
+	hasZeroTimeout := usesTakeover && lockTimeout != nil && *lockTimeout == 0
 	for {
 		options.RequestsHandover = usesTakeover
-		database, isNew := r.addReference(key, &options, request.worker)
-		if usesTakeover {
-			database.handover.usesTakeover.Store(true)
+		database, isNew, claim, err := r.addReference(key, &options, request.worker, hasZeroTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if hasZeroTimeout {
+			lockTimeout = options.LockTimeout
 		}
 		if isNew {
 			options.NotifyHandoverRequest, options.NotifyFailure = database.notifyHandoverRequest, database.notifyLeaseFailure
@@ -135,7 +141,12 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 				if r.isExiting.Load() && !request.isInDestructor { // Otherwise closeDatabases finds database.
 					return nil, errExiting
 				}
-				return manager.Open(ctx, key.name, options)
+				opened, err := manager.Open(ctx, key.name, options)
+				if locked, isLocked := errors.AsType[*quorum.LockedError](err); isLocked && hasZeroTimeout && claim != nil && locked.Epoch == claim.Mark.Epoch {
+					options.LockTimeout = nil // The lease is the server's own, as after a crash of its agent.
+					return manager.Open(ctx, key.name, options)
+				}
+				return opened, err
 			})
 			if database.openError != nil {
 				return nil, database.openError
@@ -227,39 +238,32 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 	return volume.NewManager(client, options), nil
 }
 
-// hasLostDatabase reports whether takeover=1 has no effect for key. worker is nil without an agent.
-func (r *registry) hasLostDatabase(key databaseKey, worker *Worker) bool {
+// addReference adapts the options of an open with takeover=1 to the server's claim, which it returns. worker is nil without an agent.
+func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions, worker *Worker, hasZeroTimeout bool) (database *Database, isNew bool, claim *Claim, err error) {
+	serverKey := computeServerKey(key, worker)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.hasLostDatabaseLocked(key, worker)
-}
-
-func (r *registry) hasLostDatabaseLocked(key databaseKey, worker *Worker) bool {
-	if worker == nil {
-		_, isLost := r.lostDatabases.Load(key)
-		_, isUnreleased := r.unreleasedDatabases.Load(key)
-		return isLost || isUnreleased
-	}
-	if database := r.databases[key]; database != nil && database.isOpened() { // The open joins it, or asks again after its close.
-		return false
-	}
-	return worker.inheritClaim(key.name, lostClaim) || worker.inheritClaim(key.name, ownedClaim)
-}
-
-// addReference also clears options.RequestsHandover for a database that the process has lost.
-func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions, worker *Worker) (database *Database, isNew bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	options.RequestsHandover = options.RequestsHandover && !r.hasLostDatabaseLocked(key, worker)
 	database = r.databases[key]
+	// An open that finds an ownership joins it, or comes here again after its close.
+	if options.RequestsHandover && (database == nil || !database.isOpened()) {
+		if claim, err = serverClaims.inheritClaim(worker.getClaimUse(serverKey)); err != nil {
+			return nil, false, nil, err
+		}
+		options.RequestsHandover = claim == nil
+	}
+	if hasZeroTimeout {
+		if options.LockTimeout = nil; claim != nil {
+			options.LockTimeout = new(time.Duration(0))
+		}
+	}
 	if isNew = database == nil; isNew {
 		database = newDatabase(key)
 		database.hasLockTimeout, database.requestsHandover = options.LockTimeout != nil, options.RequestsHandover
-		database.ownerAddress = options.OwnerAddress
+		database.ownerAddress, database.serverKey = options.OwnerAddress, serverKey
 		r.databases[key] = database
 	}
 	database.referenceCount++
-	return database, isNew
+	return database, isNew, claim, nil
 }
 
 // removeReference reports whether it removed the last one. It then fails

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/client/btree"
@@ -33,42 +31,42 @@ var (
 type lineage struct {
 	// provenance is that of this process's first ownership in the series. It is empty if an earlier agent has saved the series.
 	provenance volume.Provenance
-	ownID      uint64
-	// joinTime is that of the last open, in nanoseconds since the Unix epoch.
-	joinTime atomic.Int64
 
 	mutex sync.Mutex
-	// inheritedID is the ID that an earlier agent gave to the series, or else ownID.
-	inheritedID uint64
-	lastMark    volume.LogMark
+	// saved.InheritedID is the ID that an earlier agent gave to the series, or else saved.OwnID.
+	saved savedLineage
 }
 
-// lineages maps a lineageKey to the agent's latest *lineage.
+// lineages maps a ServerKey to the agent's latest *lineage.
 var lineages sync.Map
 
-// joinLineage follows the open of the agent's volume.
-func (d *Database) joinLineage() {
-	id, key := rand.Uint64(), processRegistry.computeLineageKey(d.key)
-	d.lineage = &lineage{provenance: d.volume.GetProvenance(), ownID: id, inheritedID: id}
-	if latest, exists := lineages.Load(key); exists && latest.(*lineage).isFollowedBy(d.lineage.provenance) {
+// joinLineage follows the open of the agent's volume. It reports whether that continues a lineage.
+func (d *Database) joinLineage() (isContinued bool) {
+	id := rand.Uint64()
+	d.lineage = &lineage{provenance: d.volume.GetProvenance(), saved: savedLineage{Key: d.serverKey, OwnID: id, InheritedID: id}}
+	latest, exists := lineages.Load(d.serverKey)
+	if isContinued = exists && latest.(*lineage).isFollowedBy(d.lineage.provenance); isContinued {
 		d.lineage = latest.(*lineage)
 	}
-	d.lineage.joinTime.Store(time.Now().UnixNano())
-	lineages.Store(key, d.lineage)
+	lineages.Store(d.serverKey, d.lineage)
 	d.publishOwnershipLocked()
+	return isContinued
 }
 
 func (l *lineage) isFollowedBy(next volume.Provenance) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return next.FollowsOwner(l.lastMark)
+	return next.FollowsOwner(l.saved.LastMark)
 }
 
 func (l *lineage) recordMark(mark volume.LogMark) (id uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.lastMark = mark
-	return l.inheritedID
+	if l.saved.LastMark != mark {
+		l.saved.LastMark = mark
+		savedLineages.saveLineage(l.saved)
+	}
+	return l.saved.InheritedID
 }
 
 func getMark(o engineabi.Ownership) volume.LogMark {
@@ -80,9 +78,10 @@ func (l *lineage) admitOwnership(previous engineabi.Ownership) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.provenance.FollowsOwner(getMark(previous)) {
-		l.inheritedID = previous.LineageID
+		l.saved.InheritedID = previous.LineageID
+		savedLineages.saveLineage(l.saved)
 	}
-	return previous.LineageID == l.ownID || previous.LineageID == l.inheritedID
+	return previous.LineageID == l.saved.OwnID || previous.LineageID == l.saved.InheritedID
 }
 
 // publishOwnershipLocked requires commitMutex.
@@ -183,11 +182,11 @@ func (s *Session) reopenFile(c Call) (*file, error) {
 	default:
 		err = errOtherOwner
 	}
-	if err == nil && usesTakeover {
-		err = database.addClaimant(s.worker)
-	}
 	if f.isCacheStale = true; err == nil && c.Argument&engineabi.OpenWithWAL != 0 {
 		err = f.resumeWAL(c.Offset)
+	}
+	if err == nil && usesTakeover {
+		err = f.addClaim(s.worker)
 	}
 	if err != nil {
 		f.abortTransaction()

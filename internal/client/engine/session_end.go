@@ -20,6 +20,8 @@ var (
 // remoteFile is the part of a file that only a worker's has.
 type remoteFile struct {
 	worker *Worker
+	// hasClaim is set if claimRegistry counts the file.
+	hasClaim bool
 	// closed is closed once the file has neither writes nor locks.
 	closed chan struct{}
 	// commitEnded is nil unless the running call has announced a commit. It is closed at the end of that call.
@@ -110,11 +112,10 @@ func (d *Database) awaitAbandonedCommits(ctx context.Context) error {
 // AbortFile discards the transaction of a file without a running call, releases its locks, and closes it. The engine then no longer reads its FileState.
 func (w *Worker) AbortFile(handle uint32) {
 	f := w.session.files.getValue(handle)
-	f.discardWrites()                  // The placeholder claims no lock, so repairLocks may release them from here on.
-	f.database.removeClaimant(w, true) // The connection still counts on the lease.
+	f.discardWrites() // The placeholder claims no lock, so repairLocks may release them from here on.
 	placeholder := f.database.replaceConnection(f)
 	f.abortTransaction()
-	w.removeFile(handle, f)
+	w.removeFile(handle, f, false)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.placeholders = append(w.placeholders, placeholder)

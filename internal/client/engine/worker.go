@@ -27,7 +27,7 @@ type Worker struct {
 	session Session
 	ctx     context.Context
 	peer    WorkerPeer
-	claims  ClaimStore
+	claims  ClaimHolder
 	manager *volume.Manager
 
 	mutex sync.Mutex
@@ -39,7 +39,7 @@ type Worker struct {
 }
 
 // NewWorker returns a worker with settings, the content of configPath. The end of ctx cancels its opens and its waits. The caller calls Close.
-func NewWorker(ctx context.Context, peer WorkerPeer, claims ClaimStore, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
+func NewWorker(ctx context.Context, peer WorkerPeer, claims ClaimHolder, settings *config.Client, configPath string, credentials WorkerCredentials) (*Worker, error) {
 	holder, err := joinKeyring(settings, configPath, credentials)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func (w *Worker) ServeCall(c Call) (Reply, error) {
 	if c.Operation == engineabi.OpClose {
 		f.abortTransaction()
 		f.database.removeConnection(f)
-		w.removeFile(c.Handle, f)
+		w.removeFile(c.Handle, f, true)
 		return Reply{}, nil
 	}
 	if err := f.importCall(&c); err != nil {
@@ -86,8 +86,12 @@ func (w *Worker) ServeCall(c Call) (Reply, error) {
 	return reply, nil
 }
 
-func (w *Worker) removeFile(handle uint32, f *file) {
+// removeFile takes isClosed for a file whose connection the worker has closed.
+func (w *Worker) removeFile(handle uint32, f *file, isClosed bool) {
 	database := f.database
+	if f.hasClaim {
+		serverClaims.removeConnection(w.getClaimUse(database.serverKey), isClosed)
+	}
 	close(f.closed)
 	w.session.files.removeValue(handle)
 	w.mutex.Lock()
@@ -126,9 +130,6 @@ func (w *Worker) releaseDatabases(minAge time.Duration) {
 func (w *Worker) ReleaseDatabases() {
 	w.releaseDatabases(0)
 	w.releases.Wait()
-	for _, d := range processRegistry.listDatabases() {
-		d.removeClaimant(w, d.GetFailure() != nil || d.getHandoverRequest() != nil)
-	}
 }
 
 // Close follows ReleaseDatabases, once the process can no longer write to a lock table for this session.

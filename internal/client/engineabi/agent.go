@@ -15,6 +15,8 @@ const (
 	DatabaseMemorySize = 2 * LockTableOffset
 	// HeartbeatMilliseconds is the interval of both sides' heartbeats.
 	HeartbeatMilliseconds = 200
+	// RequestDescriptorCount is the number of descriptors of a SessionRequest.
+	RequestDescriptorCount = 1
 	// SessionDescriptorCount is the number of descriptors of a SessionReply.
 	SessionDescriptorCount = 3
 	// AgentTimeoutSeconds is how long a worker waits for an agent that is stopped, starting or exiting.
@@ -25,7 +27,7 @@ const (
 
 // SessionRequest and the absolute path of client.json are a worker's first packet. In every version it starts with Version,
 // and an answer without descriptors is the text of an error, unless it starts with a NUL.
-// The packet has descriptors of the agent's directory and of its parent, which the worker keeps until its exit. See agent/directory_locks.go.
+// The packet has the descriptor of a file that the worker has locked until its exit. See agent/claim_files.go.
 //
 // That NUL is followed by the paths of the authority's certificate, the certificate and the key, each with a final NUL.
 // The worker opens them, and sends one byte with the three descriptors.

@@ -37,7 +37,7 @@ typedef struct picket_session {
 // agent_start.c
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count);
 bool picket_connect_agent(picket_session *session, int64_t deadline, char *error);
-void picket_close_claim_directories(void);
+void picket_close_claim_file(void);
 void picket_present_renewal(picket_session *session);
 
 // agent_session.c

@@ -56,7 +56,7 @@ static void disconnect_child(void) {
     for (; sessions != NULL; sessions = sessions->next) {
         disconnect_session(sessions);
     }
-    picket_close_claim_directories();
+    picket_close_claim_file();
 }
 
 __attribute__((constructor)) static void register_fork_handler(void) {

@@ -8,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/param.h>
 #include <sys/socket.h>
@@ -19,7 +20,7 @@
 #include "agent.h"
 #include "register.h"
 
-enum { MAX_ATTEMPT_COUNT = 5, CREDENTIAL_COUNT = 3, CLAIM_DIRECTORY_COUNT = 2 };
+enum { MAX_ATTEMPT_COUNT = 5, CREDENTIAL_COUNT = 3 };
 enum { MIN_ANSWER_MILLISECONDS = 5000 };
 typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
 
@@ -27,37 +28,46 @@ typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
 
 const char *picket_library_path;
 
-// The agent's directory and its parent. Their locks, which any agent sets, last until this process
-// closes them. See agent/directory_locks.go. Only one thread at a time connects a session.
-static int claim_directories[CLAIM_DIRECTORY_COUNT] = {-1, -1};
+// The agents keep this process's claims in a file, and those last as long as its lock. See
+// agent/claim_files.go. Only one thread at a time connects a session.
+static int claim_file = -1;
+static struct stat claim_file_status;
 
-void picket_close_claim_directories(void) {
-    for (int index = 0; index < CLAIM_DIRECTORY_COUNT; index++) {
-        close(__atomic_exchange_n(&claim_directories[index], -1, __ATOMIC_SEQ_CST));
-    }
+// The host may have closed the descriptor, and may have reused its number.
+static bool has_claim_file(void) {
+    struct stat held;
+    return fstat(claim_file, &held) == 0 && held.st_dev == claim_file_status.st_dev &&
+           held.st_ino == claim_file_status.st_ino;
 }
 
-// Keeps *descriptor if path still names its file.
-static bool refresh_directory(int *descriptor, const char *path) {
-    struct stat held, named;
-    if (fstat(*descriptor, &held) == 0 && stat(path, &named) == 0 && held.st_dev == named.st_dev &&
-        held.st_ino == named.st_ino) {
-        return true;
+void picket_close_claim_file(void) {
+    if (has_claim_file() || claim_file_status.st_ino == 0) {
+        close(claim_file);
     }
-    int opened = open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-    if (opened >= 0) {
-        close(__atomic_exchange_n(descriptor, opened, __ATOMIC_SEQ_CST));
-    }
-    return opened >= 0;
+    claim_file = -1;
 }
 
-static bool open_claim_directories(const char *socket_path) {
-    char directory[sizeof(struct sockaddr_un)], parent[sizeof directory + sizeof "/.."];
-    sprintf(directory, "%.*s", (int)(strrchr(socket_path, '/') - socket_path), socket_path);
-    sprintf(parent, "%s/..", directory);
-    return refresh_directory(&claim_directories[0], directory) &&
-           (refresh_directory(&claim_directories[1], parent) ||
-            (errno == EACCES && refresh_directory(&claim_directories[1], directory)));
+// An agent locks and deletes a file that has no lock, so it can precede this process.
+static bool create_claim_file(const char *socket_path) {
+    while (!has_claim_file()) {
+        char path[sizeof(struct sockaddr_un) + sizeof "/claims-XXXXXX"];
+        sprintf(path, "%.*s/claims-XXXXXX", (int)(strrchr(socket_path, '/') - socket_path),
+                socket_path);
+        claim_file_status.st_ino = 0;
+        if ((claim_file = mkostemp(path, O_CLOEXEC)) < 0) {
+            return false;
+        }
+        bool is_locked = flock(claim_file, LOCK_EX | LOCK_NB) == 0;
+        bool has_failed = !is_locked && errno != EWOULDBLOCK;
+        if (!is_locked || fstat(claim_file, &claim_file_status) != 0 ||
+            claim_file_status.st_nlink == 0) {
+            picket_close_claim_file();
+        }
+        if (has_failed) {
+            return false;
+        }
+    }
+    return true;
 }
 
 // count is at most CREDENTIAL_COUNT. Returns the result of sendmsg.
@@ -274,7 +284,7 @@ static attempt_result request_session(picket_session *session, const struct sock
     if (descriptor < 0 ||
         connect(descriptor, (const struct sockaddr *)address, sizeof *address) != 0 ||
         getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &(socklen_t){sizeof peer}) != 0 ||
-        !open_claim_directories(address->sun_path)) {
+        (peer.uid == geteuid() && !create_claim_file(address->sun_path))) {
         return errno == ENOENT || errno == ECONNREFUSED || errno == EAGAIN
                    ? AGENT_ABSENT
                    : FAIL("connect to the agent at %s: %m", address->sun_path);
@@ -287,7 +297,7 @@ static attempt_result request_session(picket_session *session, const struct sock
     struct iovec parts[] = {{&request, sizeof request},
                             {(char *)session->config_path, strlen(session->config_path)}};
     int descriptors[SESSION_DESCRIPTOR_COUNT] = {-1};
-    int size = send_packet(descriptor, parts, 2, claim_directories, CLAIM_DIRECTORY_COUNT);
+    int size = send_packet(descriptor, parts, 2, &claim_file, REQUEST_DESCRIPTOR_COUNT);
     size = receive_answer(descriptor, size, deadline, descriptors, error);
     int64_t send_time = picket_read_boot_time();
     if (size > 0 && error[0] == '\0') {
