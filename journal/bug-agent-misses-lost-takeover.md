@@ -10,19 +10,15 @@ The agent [recorded a loss](bug-agent-forgets-lost-takeover.md) after it had hap
 ## Fix
 
 The record now precedes the loss. A worker gets a claim before its open returns, and only a deliberate release of the lease ends that. While any worker has a claim, the server asks for no handover.
-A known loss adds a second claim, which nothing ends. The files of losses, their counts and the special case of a reopen are gone.
+The files of losses, their counts and the special case of a reopen are gone.
 
-A claim is a lock on one byte of the agent's directory and of its parent. It belongs to descriptors that the worker passes to each agent, so the kernel ends it with the worker, and a later agent can end it too.
-Containers that share the directory can have different parents, and only the parent outlasts a deletion.
+A claim was at first a lock on one byte of the agent's directory and of its parent. That was [unsafe](bug-foreign-lock-disables-takeover.md) and [slow](bug-claims-delay-worker-exit.md), and a file for each worker has replaced it.
 
 A flag in the worker's memory was rejected, because other workers cannot see it. So was a lock on `client.json`, which a deploy replaces.
 
 ## Cost
 
-- A database that is in use when the agent ends counts as lost until its workers have opened it again and the lease has been released. Meanwhile `takeover=1` has no effect, and `lock_timeout=0` does not wait for the old agent's lease.
-- Each worker keeps two descriptors, and the agent two for each session. The kernel searches a directory's locks linearly, when a worker first opens a database of an ownership with `takeover=1`. That was not measured.
-- A user who can read the parent can lock its bytes, and so make `takeover=1` ineffective. In `/dev/shm`, that user could already occupy the directory's name.
-- Deleting the parent too, or an unreadable parent, loses the claims with the directory.
+A database that is in use when the agent ends [counts as lost](bug-close-during-partition-ends-claim.md#cost) if another server opens it next. Each worker keeps one descriptor, and the agent one for each worker.
 
 ## Test
 

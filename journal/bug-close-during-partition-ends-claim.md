@@ -13,7 +13,8 @@ A claim ends only at the close of a usable database whose lease is valid. A proc
 
 ## Cost
 
-After a close during an outage, or of a failed database, `takeover=1` has no effect for that database until the server has opened it with that parameter and closed it again, even if no other server has owned it.
+After a close without a valid lease, the server cannot tell whether the next owner came before that close or after it. Both count as a loss, which `TestKnownBugCloseWithoutALeaseCountsAsALoss` shows.
+To tell them apart, the nodes would have to keep the time of each open, and the server would have to compare their clocks with its own. That was not built.
 
 ## Test
 
@@ -21,4 +22,10 @@ Both cases of `TestCloseDuringAPartitionKeepsTheClaim` failed before.
 
 ## A later close ends the claim
 
-A model that tested the fix let the old server open and close the database after the partition, while the new one had no connection. That close ends the claim, and the old server's next open takes the database back. The first of those opens would have to turn the claim into a loss if another server has owned the database meanwhile. That was not tried.
+A model that tested the fix let the old server open and close the database after the partition, while the new one had no connection. That close ended the claim, and the old server's next open took the database back.
+
+An open that finds a claim now checks whether the log follows the server's last record, and otherwise makes the claim final. So a loss is derived, and the code that recorded one at a handover or a failure is gone.
+With `lock_timeout=0`, an open now waits for the lease of its own crashed agent.
+
+The cost is that any unproven open counts as another server's, such as one that failed after its barrier, or a command's.
+`TestCloseDuringAPartitionKeepsTheClaim` and `TestTakeoverWaitsForTheLeaseOfItsCrashedAgent` failed before. `TestLossByAnotherWorkerCountsForTheServer` covers a loss by a worker without `takeover=1`.

@@ -1,16 +1,25 @@
-# Another local user can disable `takeover=1`
+# Another local user could disable `takeover=1`
 
-Open. Found by the model that introduced [claims](bug-agent-misses-lost-takeover.md), as a cost of that fix. No release has it.
-With `share=host`, a user who can read the parent of the agent's directory, `/dev/shm` by default, can lock its bytes. An open with `takeover=1` then asks for no handover, and gives `SQLITE_BUSY` while another server owns the database. No data is lost or exposed.
+Found by the model that introduced [claims](bug-agent-misses-lost-takeover.md), as a cost of that fix. No release has it.
+With `share=host`, a user who can read the parent of the agent's directory, `/dev/shm` by default, could lock its bytes. An open with `takeover=1` then asked for no handover, and gave `SQLITE_BUSY` while another server owned the database. No data was lost or exposed.
 
 ## Cause
 
-A claim is a read lock on a byte of the directory and of its parent. Such a lock needs only read permission, and `F_OFD_GETLK` does not name its holder.
+A claim was a read lock on a byte of the directory and of its parent. Such a lock needs only read permission, and `F_OFD_GETLK` does not name its holder.
 
-## What remains
+## Fix
 
-No fix was attempted. Ignoring the parent would lose the claims when the directory is deleted. A `PICKET_AGENT_DIRECTORY` whose parent other users cannot read avoids the bug.
+Each worker has one file of mode 0600 in the agent's directory, which it keeps locked, and in which the agents store its claims. They ignore a file of another owner or mode.
+
+The parent had served to outlast a deletion of the directory. The next agent now finds the file by a hard link beside the directory, or among the descriptors in `/proc`.
+Either alone was rejected: the parent can be read-only or be emptied too, and `/proc` hides a worker that has changed its user.
+
+## Cost
+
+- Each start of an agent reads all descriptors in `/proc` that it may see.
+- The claims of an idle worker are lost if its file and the link are both deleted, and `/proc` hides that worker, as it does one of another PID namespace. They return with its next call.
+- A link stays until an agent runs after the worker's exit.
 
 ## Test
 
-`TestKnownBugLockOnTheParentDirectoryDisablesTakeover` is expected to fail. It takes the lock as the same user, through a read-only descriptor.
+`TestLockOnTheParentDirectoryLeavesTakeoverIntact` failed before. `TestNextAgentFindsTheClaimsOfRunningWorkers` and `TestFileThatOtherUsersCanOpenHasNoClaims` cover the files.

@@ -9,18 +9,18 @@ The log proves only who the previous owner was. Earlier ones are linked by [a sh
 
 ## Fix
 
-An exiting agent writes each database's IDs and last record to its directory. The next agent continues such a series only if the recovered log follows that record, as it does for its own earlier ownerships. So a stale file proves nothing.
+The agent writes each database's IDs and last record to its directory whenever they change. The first fix wrote them only at the exit, which missed a crash. The next agent continues such a series only if the recovered log follows that record, as it does for its own earlier ownerships. So a stale file proves nothing.
 
 The load with 15 bursts of eight signals in 40 s had 27 such errors before, and no error afterwards.
 
 ## Cost
 
-The file has 64 bytes for each of the last 65,536 databases, and each agent reads and writes it once. That time was not measured.
+The file has 60 bytes for each of up to 65,536 databases. Each commit through the agent makes one more system call, without a flush. That time was not measured. A mapping was rejected, because a full or truncated file would crash the agent.
 
 ## What remains
 
-An agent that crashes, or whose directory is deleted, leaves no file. Writing it at each commit would cover a crash, at the price of a system call for each. That was not built.
+The file is deleted with the directory. A connection that is idle during the whole life of that agent then stays failed.
 
 ## Test
 
-`TestConnectionThatIsIdleDuringAWholeAgentContinues`, whose case of a crash is expected to fail.
+`TestConnectionThatIsIdleDuringAWholeAgentContinues`, whose case of a crash failed with the first fix. That of a deletion is expected to fail.

@@ -123,6 +123,7 @@ func TestCloseDuringAPartitionKeepsTheClaim(t *testing.T) {
 			successor.MustClose()
 			owner.ExpectOutput(selectItems, "1,2")
 			owner.MustClose()
+			successor = cluster.StartClient(harness.Driver, "orders?lock_timeout=60s")
 			successor.MustExecute(insertItem(3))
 			expectError(t, owner, sqlclient.CodeBusy, "", selectItems)
 			successor.MustExecute(insertItem(4))

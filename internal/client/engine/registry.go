@@ -29,11 +29,12 @@ type databaseKey struct {
 // ServerKey identifies a databaseKey in every agent, or within a process without one.
 type ServerKey [16]byte
 
-// computeServerKey accepts a nil worker.
-func computeServerKey(key databaseKey, worker *Worker) ServerKey {
+func (r *registry) computeServerKeyLocked(key databaseKey) ServerKey {
 	var managerID any = fmt.Sprintf("%p", key.manager)
-	if worker != nil {
-		managerID = worker.keyring.id
+	for id, candidate := range r.keyrings {
+		if candidate.manager == key.manager {
+			managerID = id
+		}
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q %q", managerID, key.name))
 	return ServerKey(hash[:])
@@ -240,10 +241,10 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 
 // addReference adapts the options of an open with takeover=1 to the server's claim, which it returns. worker is nil without an agent.
 func (r *registry) addReference(key databaseKey, options *quorum.OpenOptions, worker *Worker, hasZeroTimeout bool) (database *Database, isNew bool, claim *Claim, err error) {
-	serverKey := computeServerKey(key, worker)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	database = r.databases[key]
+	serverKey := r.computeServerKeyLocked(key)
 	// An open that finds an ownership joins it, or comes here again after its close.
 	if options.RequestsHandover && (database == nil || !database.isOpened()) {
 		if claim, err = serverClaims.inheritClaim(worker.getClaimUse(serverKey)); err != nil {
