@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func TestCachedBlocksAfterAnOpenWithoutWrite(t *testing.T) {
@@ -31,14 +30,11 @@ func TestCachedBlocksAfterAnOpenWithoutWrite(t *testing.T) {
 		}
 		visitor.expectOutput(t, "1", "SELECT min(id) FROM item")
 		visitor.expectOutput(t, "")
-		var violation error
-		if blockCount := countFetchedBlocks(); blockCount > 0 {
-			violation = fmt.Errorf("the scan has fetched %d blocks, expected 0", blockCount)
-		}
-		if name == "reader" {
-			require.NoError(t, violation)
-		} else {
-			knownbug.ExpectFailure(t, "another process's open that writes nothing discards the cached blocks of a closed database", violation)
-		}
+		require.Zero(t, countFetchedBlocks(), "fetched blocks after the other open")
+
+		writer := cluster.StartClient(harness.Driver, name)
+		writer.MustExecute("UPDATE item SET value = upper(value) || 'changed'")
+		writer.MustClose()
+		owner.expectOutput(t, fmt.Sprint(rowCount), "SELECT count(*) FROM item WHERE value LIKE '%changed'")
 	})
 }

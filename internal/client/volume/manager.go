@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +19,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/platform/sysmemory"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
-	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // maxClosedVolumeCount caps the closed volumes whose cached blocks a reopen can reuse.
@@ -85,13 +83,6 @@ type Manager struct {
 	closedVolumesByName map[string]*list.Element
 	readerGroups        map[string]*readerGroup
 	isClosed            bool
-}
-
-// closedVolume says that the cached blocks in namespace are those of name at position.
-type closedVolume struct {
-	name      string
-	namespace uint64
-	position  wire.Position
 }
 
 // NewManager returns a manager that opens volumes through client.
@@ -198,23 +189,10 @@ func (m *Manager) adjustOpenCount(cache *blockcache.Cache, difference int64) {
 func (m *Manager) acquireNamespace(name string, recovery *quorum.Recovery) uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if closed, isFound := m.removeClosedVolumeLocked(name); isFound && hasNoWritesAfter(recovery, closed.position) {
+	if closed, isFound := m.removeClosedVolumeLocked(name); isFound && closed.isUnchangedIn(recovery) {
 		return closed.namespace
 	}
 	return m.lastNamespace.Add(1)
-}
-
-// hasNoWritesAfter reports whether position is in the recovered checksum chain and no later record has a payload.
-func hasNoWritesAfter(recovery *quorum.Recovery, position wire.Position) bool {
-	for _, record := range slices.Backward(recovery.Records) {
-		if record.Position == position {
-			return true
-		}
-		if len(record.Payload) > 0 {
-			return false
-		}
-	}
-	return recovery.Checkpoint.Position == position
 }
 
 func (m *Manager) addClosedVolume(closed closedVolume) {

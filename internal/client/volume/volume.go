@@ -168,7 +168,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.reader.readAhead.WaitForRequests()
 
 	final, head := v.state.releaseResources()
-	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.state.namespace.Load(), position: v.session.MoveLogHome(head)})
+	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.state.namespace.Load(), position: v.session.MoveLogHome(head), epoch: v.session.GetStatus().Epoch})
 
 	if ctx.Err() != nil || drainErr != nil {
 		var cancel context.CancelFunc
