@@ -11,7 +11,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -35,25 +34,6 @@ func TestAgentUnderAddressLimitServesFurtherWorkers(t *testing.T) {
 	for index := range 3 {
 		host.StartClient(harness.Extension, "orders?share=host").MustExecute(insertItem(index))
 	}
-}
-
-// The lease lasts for 1 s after the close, so the test repeats a round in which the other server's open has come later.
-func TestKnownBugLeaseOfClosedDatabaseRefusesOpen(t *testing.T) {
-	t.Parallel()
-	const maxRoundCount = 20
-	cluster := harness.StartCluster(t, "--monitors", "1")
-	worker, otherServer := cluster.NewHost().StartClient(harness.Extension, "orders?share=host"), cluster.StartClient(harness.Extension, "orders?lock_timeout=0s")
-	otherServer.MustExecute("CREATE TABLE item(id)")
-	var err error
-	for round := 0; round < maxRoundCount && err == nil; round++ {
-		otherServer.MustClose()
-		worker.MustExecute(selectItems)
-		worker.MustClose()
-		if _, err = otherServer.Execute(selectItems); err != nil {
-			require.ErrorContains(t, err, "locked")
-		}
-	}
-	knownbug.ExpectFailure(t, "the agent's lease refuses another server's open after the last close", err)
 }
 
 // The agent has the lease for one configuration, and both other workers use a second one.

@@ -8,12 +8,10 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 )
-
-// retentionPeriod is how long a running worker keeps a database after a close, so that a connection for each request needs no new lease.
-const retentionPeriod = time.Second
 
 // WorkerPeer is what the transport knows of a worker's process.
 type WorkerPeer interface {
@@ -113,8 +111,8 @@ func (w *Worker) releaseDatabaseLocked(database *Database) {
 	})
 }
 
-// ReleaseIdleDatabases drops the references that have outlasted their close by retentionPeriod. It does not block.
-func (w *Worker) ReleaseIdleDatabases() { w.releaseDatabases(retentionPeriod) }
+// ReleaseIdleDatabases drops the references that have outlasted their close by timing.RetentionPeriod. It does not block.
+func (w *Worker) ReleaseIdleDatabases() { w.releaseDatabases(timing.RetentionPeriod) }
 
 func (w *Worker) releaseDatabases(minAge time.Duration) {
 	w.mutex.Lock()

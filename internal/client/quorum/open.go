@@ -27,7 +27,7 @@ type OpenOptions struct {
 	// AnnouncesDeletion makes Client.FindDeleter report the owner.
 	AnnouncesDeletion bool
 	// LockTimeout is how long to wait for another owner's lease. If it is nil,
-	// Open waits out a dead owner and gives up when it sees a live one renew.
+	// Open waits out a dead owner and gives up when it has seen a live one renew and timing.LiveOwnerTimeout has passed.
 	LockTimeout *time.Duration
 	// RequestsHandover asks a live owner to release the lease. Without a LockTimeout, Open waits GetDefaultLockTimeout for that.
 	RequestsHandover bool
@@ -79,7 +79,8 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 	if options.RequestsHandover && options.LockTimeout == nil {
 		options.LockTimeout = new(c.GetDefaultLockTimeout())
 	}
-	deadline := time.Now().Add(c.GetDefaultLockTimeout())
+	startTime := time.Now()
+	deadline := startTime.Add(c.GetDefaultLockTimeout())
 	if options.LockTimeout != nil {
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
@@ -135,7 +136,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 				return nil, nil, err
 			}
 			deadline, options.RequestsHandover = time.Now().Add(timing.AcceptedHandoverTimeout), false
-		case options.LockTimeout == nil && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
+		case options.LockTimeout == nil && time.Since(startTime) >= timing.LiveOwnerTimeout && watcher.CountRenewed() >= c.cluster.GetView().GetLockGroup(name).CountMajority():
 			return nil, nil, err
 		}
 		prefetchLog := func(ctx context.Context, responses []fanout.Response, endTime time.Time) {

@@ -72,6 +72,13 @@ const (
 	PrefetchMarginsPerLease = 20
 )
 
+const (
+	// RetentionPeriod is how long a running worker of an agent keeps a database after a close, so that a connection for each request needs no new lease.
+	RetentionPeriod = time.Second
+	// LiveOwnerTimeout is the least wait of an open without a lock timeout. It covers RetentionPeriod and the release that follows.
+	LiveOwnerTimeout = 2 * RetentionPeriod
+)
+
 // Handovers. Package wire has the durations that the nodes share.
 const (
 	// HandoverPrefetchTimeout bounds the requester's read of the log before its first request.
