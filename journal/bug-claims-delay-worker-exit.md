@@ -11,13 +11,15 @@ The sessions of one process share their claims. So the end of a session set the 
 
 Only the sessions with the same process ID set their claims again. The same exit then took 0.1 s.
 
-## What remains
+## Slow opens
 
-Workers outside the agent's PID namespace all have process ID 0, so their exits still update each other's claims.
-Each first open of a database still searches all locks. With 8 workers and 3,000 databases on a loaded machine, the opens took 46 s instead of 7 s, and the reopens after a drain 106 s instead of 8 s. That was measured before the fix.
+Each first open of a database still searched all locks. With 8 workers and 3,000 databases on a loaded machine, the opens took 46 s instead of 7 s, and the reopens after a drain 106 s instead of 8 s.
+Workers outside the agent's PID namespace all had process ID 0, so their exits still updated each other's claims.
+
+Each worker now has [one file](bug-foreign-lock-disables-takeover.md#fix) with one lock, and the agent has an index of its records. An open reads one record for each worker, and an exit touches no other worker's file.
 
 ## Test
 
-`TestEndOfASessionUpdatesOnlyTheClaimOfItsProcess` counts the updates, and failed before.
+`TestClaimsOfAWorkerNeedOneLock` counts the locks, and failed before.
 
-The fix has no known cost.
+The cost is that of those files.

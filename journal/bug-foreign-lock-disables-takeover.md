@@ -18,6 +18,7 @@ Either alone was rejected: the parent can be read-only or be emptied too, and `/
 
 - Each start of an agent reads all descriptors in `/proc` that it may see.
 - The claims of an idle worker are lost if its file and the link are both deleted, and `/proc` hides that worker, as it does one of another PID namespace. They return with its next call.
+- A worker with a read-only mount of the directory uses a memory file, which a later agent finds only in `/proc`.
 - A link stays until an agent runs after the worker's exit.
 
 ## Test

@@ -13,13 +13,23 @@ import (
 
 func TestKnownBugDrainFailsOverlappingTransactionsOfOneThread(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectFailure(t, "a drain fails short transactions that overlap in one thread", runOverlappingTransactions(t))
+}
+
+func TestKnownBugDrainEndsTheNewTransactionOfAnotherThread(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a transaction that begins during a drain joins the old agent", runOverlappingTransactions(t, "thread"))
+}
+
+// runOverlappingTransactions returns the failure of a transaction, or nil.
+func runOverlappingTransactions(t *testing.T, arguments ...string) error {
+	t.Helper()
 	host := harness.StartCluster(t).NewHost()
-	scriptPath := harness.GetRootDirectory() + "/test/sharing/testdata/overlapping_transactions.py"
-	output := harness.MustRunCommand(t, host.NewCommand(harness.RequirePython(t), scriptPath, harness.BuildExtension(t)))
-	var violation error
-	if strings.Contains(output, "transaction failed") {
-		require.Contains(t, output, "disk I/O error")
-		violation = errors.New(output)
+	arguments = append([]string{harness.GetRootDirectory() + "/test/sharing/testdata/overlapping_transactions.py", harness.BuildExtension(t)}, arguments...)
+	output := harness.MustRunCommand(t, host.NewCommand(harness.RequirePython(t), arguments...))
+	if !strings.Contains(output, "transaction failed") {
+		return nil
 	}
-	knownbug.ExpectFailure(t, "a drain fails short transactions that overlap in one thread", violation)
+	require.Contains(t, output, "disk I/O error")
+	return errors.New(output)
 }

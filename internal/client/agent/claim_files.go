@@ -21,6 +21,7 @@ import (
 
 // Each worker creates a file in the agent's directory, and holds an exclusive flock on it until its exit. Only agents write it: a series of claimRecord in the
 // machine's byte order. No other user can open it. After a deletion of the directory, an agent finds it by a link beside that, or among the descriptors in /proc.
+// A worker that cannot write the directory uses a memfd with the path as its name.
 
 // claimFilePrefix is also in sqlitevfs/agent_start.c. Another format needs another prefix.
 const claimFilePrefix = "claims-"
@@ -63,7 +64,7 @@ func findClaimFiles(directory string) *claimFiles {
 	}
 	descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // The pattern is valid.
 	for _, path := range descriptors {
-		if target, _ := os.Readlink(path); strings.HasPrefix(target, prefix) {
+		if target, _ := os.Readlink(path); strings.HasPrefix(strings.TrimPrefix(target, "/memfd:"), prefix) {
 			candidates = append(candidates, path)
 		}
 	}
@@ -171,12 +172,16 @@ func (f *claimFile) appendRecordLocked(key engine.ServerKey) error {
 	if f.indexedSize == 0 {
 		_ = unix.Linkat(unix.AT_FDCWD, getDescriptorPath(f.file), unix.AT_FDCWD, f.getLinkPath(), unix.AT_SYMLINK_FOLLOW) // The parent may be read-only.
 	}
-	_, err := unix.Pwritev2(int(f.file.Fd()), [][]byte{encodeClaimRecord(claimRecord{Key: key})}, 0, unix.RWF_APPEND)
-	if err = cmp.Or(err, f.indexRecordsLocked()); err != nil {
+	appender, err := os.OpenFile(getDescriptorPath(f.file), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, writeErr := appender.Write(encodeClaimRecord(claimRecord{Key: key}))
+	if err = cmp.Or(appender.Close(), f.indexRecordsLocked()); err != nil {
 		return err
 	}
 	if _, exists := f.offsets[key]; !exists {
-		return errors.Join(io.ErrShortWrite, f.file.Truncate(f.indexedSize))
+		return errors.Join(cmp.Or(writeErr, io.ErrShortWrite), f.file.Truncate(f.indexedSize))
 	}
 	return nil
 }

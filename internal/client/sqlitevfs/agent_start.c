@@ -49,18 +49,24 @@ void picket_close_claim_file(void) {
 
 // An agent locks and deletes a file that has no lock, so it can precede this process.
 static bool create_claim_file(const char *socket_path) {
+    if (has_claim_file() && claim_file_status.st_uid != geteuid()) {
+        picket_close_claim_file();
+    }
     while (!has_claim_file()) {
         char path[sizeof(struct sockaddr_un) + sizeof "/claims-XXXXXX"];
         sprintf(path, "%.*s/claims-XXXXXX", (int)(strrchr(socket_path, '/') - socket_path),
                 socket_path);
         claim_file_status.st_ino = 0;
-        if ((claim_file = mkostemp(path, O_CLOEXEC)) < 0) {
+        bool has_name = (claim_file = mkostemp(path, O_CLOEXEC)) >= 0;
+        // This process's mount of the directory can be read-only.
+        if (!has_name && (errno == ENOENT || (claim_file = memfd_create(path, MFD_CLOEXEC)) < 0)) {
             return false;
         }
+        fchmod(claim_file, S_IRUSR | S_IWUSR); // The agent checks the mode.
         bool is_locked = flock(claim_file, LOCK_EX | LOCK_NB) == 0;
         bool has_failed = !is_locked && errno != EWOULDBLOCK;
         if (!is_locked || fstat(claim_file, &claim_file_status) != 0 ||
-            claim_file_status.st_nlink == 0) {
+            (has_name && claim_file_status.st_nlink == 0)) {
             picket_close_claim_file();
         }
         if (has_failed) {
