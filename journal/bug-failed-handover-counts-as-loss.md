@@ -10,6 +10,7 @@ A process never asks for a lost database back. The owner records the loss before
 ## Fix
 
 That record is provisional. The end of the ownership removes it if the owner has regained the lease, and keeps the record of an earlier loss. No other fix was tried, and this one has no cost.
+[Claims](bug-close-during-partition-ends-claim.md#a-later-close-ends-the-claim) have since replaced that record.
 
 An owner that closes during a request, or before it has regained the lease, still counts that as a loss: the requester may be alive and get the database.
 
