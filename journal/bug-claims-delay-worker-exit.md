@@ -17,6 +17,7 @@ Each first open of a database still searched all locks. With 8 workers and 3,000
 Workers outside the agent's PID namespace all had process ID 0, so their exits still updated each other's claims.
 
 Each worker now has [one file](bug-foreign-lock-disables-takeover.md#fix) with one lock, and the agent has an index of its records. An open reads one record for each worker, and an exit touches no other worker's file.
+On a loaded machine, 8 Python workers that each opened 1,500 databases took 5.6 to 7.7 s with `takeover=1` and 4.5 to 8.2 s without it, in four runs each. One run before the fix took 19.7 s and 9.3 s.
 
 ## Test
 
