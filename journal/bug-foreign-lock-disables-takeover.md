@@ -23,4 +23,4 @@ Either alone was rejected: the parent can be read-only or be emptied too, and `/
 
 ## Test
 
-`TestLockOnTheParentDirectoryLeavesTakeoverIntact` failed before. `TestNextAgentFindsTheClaimsOfRunningWorkers` and `TestFileThatOtherUsersCanOpenHasNoClaims` cover the files.
+`TestLockOnTheParentDirectoryLeavesTakeoverIntact` failed before. `TestNextAgentFindsTheClaimsOfRunningWorkers` and `TestFileThatOtherUsersCanOpenHasNoClaims` cover the files. `TestKnownBugDeletionLosesTheClaimsOfAHiddenWorker` is expected to fail.

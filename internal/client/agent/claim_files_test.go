@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engine"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // createClaimFile returns the locked file of a worker. Its first name is arbitrary, because /proc shows that name.
@@ -64,6 +66,21 @@ func TestNextAgentFindsTheClaimsOfRunningWorkers(t *testing.T) {
 			require.NoFileExists(t, holder.getLinkPath())
 		})
 	}
+}
+
+// The file's name outside the directory stands for a worker that /proc hides.
+func TestKnownBugDeletionLosesTheClaimsOfAHiddenWorker(t *testing.T) {
+	t.Parallel()
+	directory, key := filepath.Join(t.TempDir(), "agent"), engine.ServerKey{1}
+	holder, err := findClaimFiles(directory).addFile(getDescriptorPath(createClaimFile(t, directory+"-hidden")))
+	require.NoError(t, err)
+	require.NoError(t, holder.UpdateClaim(key, func(claim *engine.Claim) { claim.State = 3 }))
+	require.NoError(t, os.Remove(holder.getLinkPath()))
+	var violation error
+	if len(listStates(t, findClaimFiles(directory), key)) == 0 {
+		violation = errors.New("the next agent has found no claim, expected 1")
+	}
+	knownbug.ExpectFailure(t, "a deletion of the agent's files loses the claims of an idle worker that /proc hides", violation)
 }
 
 func TestFileThatOtherUsersCanOpenHasNoClaims(t *testing.T) {
