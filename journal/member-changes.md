@@ -49,5 +49,4 @@ Reasoning had found a third before: a node that returns to the slot leaves `Repl
 
 Four nodes on three hosts stop while the host with two is down, also without a change: two nodes cannot hold three copies.
 A new member that restarts before its first vote, beside a lost host, may have voted and lost its disk. The group then waits, as after any restart beside two stopped members.
-A node that rejoins its group is such a new member: its disk is no source until it has caught up. If it restarts before that, beside one lost disk and one member that has lost power, the group waits for `node abandon`.
-The simulation found that with zones, and `TestKnownBugRejoinedMemberThatRestartsStopsItsGroup` shows it without them.
+A node that rejoins its group is such a new member: its disk is no source until it has caught up. [With a watermark](bug-rejoined-member-stops-its-group.md) it counts its own copy after a restart too.

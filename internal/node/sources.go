@@ -29,6 +29,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	ctx, cancel := context.WithTimeout(n.ctx, servertiming.CatchUpRequestTimeout)
 	defer cancel()
 	quorum.HasProvenCopy = !n.isVoter(row.Index) && n.disk.HasProvenCopy(clusterMap, row)
+	quorum.ProvenGeneration = n.disk.GetProvenGeneration(clusterMap, row.Index)
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
 		n.excludeOldSources(collector)

@@ -4,22 +4,52 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-// E rejoins as a new member while C and D are down. Its disk then is no source for C, and after a restart none for itself.
-func TestKnownBugRejoinedMemberThatRestartsStopsItsGroup(t *testing.T) {
+// restartRejoinedMember lets E rejoin as a new member while C and D are down, calls stopE, and starts C and E.
+// D has lost its disk and C its power, so only E can prove that it has the commits of the three.
+func (s *scenario) restartRejoinedMember(stopE func(*nodeHost)) (owner *session) {
+	removed := s.getMember('E')
+	owner, unblock := s.interruptRemovalOfE("CDE")
+	destroyNode(s.getMember('D'))
+	s.getMember('C').cutPower()
+	s.requireSuccess("add E again", s.waitUntil(func() error { return checkEqual(s.isMember(removed.id), true) }))
+	stopE(removed)
+	s.applyToMembers("CE", (*nodeHost).startProcess)
+	unblock()
+	time.Sleep(recoveryTimeout)
+	return owner
+}
+
+func TestRegressionRejoinedMemberWithProvenDiskRestoresItsGroup(t *testing.T) {
+	for _, stopE := range []func(*nodeHost){(*nodeHost).killProcess, (*nodeHost).shutDownMachine} {
+		runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
+			owner := s.restartRejoinedMember(stopE)
+			s.requireEqual("unavailable groups", s.evaluateStatus().Groups.Unavailable, 0)
+			s.verifyOn("ABE", owner)
+		})
+	}
+}
+
+// E returns on a snapshot without the commits, of which C has the only copy.
+func TestRuleRejoinedMemberWithOldDiskHidesNoCommit(t *testing.T) {
 	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
-		removed := s.getMember('E')
-		owner, unblock := s.interruptRemovalOfE("CDE")
-		destroyNode(s.getMember('D'))
-		s.getMember('C').cutPower()
-		s.requireSuccess("add E again", s.waitUntil(func() error { return checkEqual(s.isMember(removed.id), true) }))
-		removed.killProcess()
-		s.applyToMembers("CE", (*nodeHost).startProcess)
-		unblock()
-		time.Sleep(recoveryTimeout)
-		knownbug.ExpectFailure(t, "a new member that restarts stops its group", checkEqual(s.evaluateStatus().Groups.Unavailable, 0))
+		time.Sleep(witnessDelay)
+		snapshot, _ := s.getMember('E').snapshotDisk()
+		s.restartRejoinedMember(func(host *nodeHost) {
+			host.killProcess()
+			host.replaceDisk(snapshot)
+		})
+		s.requireFailedOpen("ABE", quorum.ErrUnavailable)
+	})
+}
+
+func TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup(t *testing.T) {
+	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
+		owner := s.restartRejoinedMember((*nodeHost).cutPower)
+		knownbug.ExpectFailure(t, "a new member that loses power stops its group", checkEqual(s.evaluateStatus().Groups.Unavailable, 0))
 		s.requireRecovery(s.createAbandonRequest("D"))
 		s.verifyOn(memberLetters, owner)
 	})

@@ -44,6 +44,8 @@ type Quorum struct {
 	HasOwnCopy func() bool
 	// HasProvenCopy says that Self has restarted, and that a Watermark proves that its disk has all that it has acknowledged in Row.
 	HasProvenCopy bool
+	// ProvenGeneration is that of the last catch-up on the disk of Self, if a Watermark proves that the disk has lost nothing since, and otherwise 0.
+	ProvenGeneration uint64
 }
 
 // ListCandidates returns the nodes to ask, and how many of their copies intersect every quorum although one is old.

@@ -65,14 +65,20 @@ func (q *Quorum) isChangingSlotRead(answers Answers, sources []placement.NodeID)
 		return false
 	}
 	// If the slot has never had a voter, a group of four may have committed as one of three, on two members.
-	return copyCount > 0 || q.Row.EarlierJoined != 0 && q.CatchUpGeneration >= q.Row.EarlierJoined || q.hasFiveSlots()
+	return copyCount > 0 || q.Row.EarlierJoined != 0 && q.isOwnCopyCompleteSince(q.Row.EarlierJoined) || q.hasFiveSlots()
 }
 
 // hasOwnAcknowledgements reports whether the disk of Self, a new member, has all that Self has acknowledged in the changing slot.
 // An earlier process may have voted before the monitors learned of it, and then lost its disk.
 func (q *Quorum) hasOwnAcknowledgements() bool {
 	firstJoined := cmp.Or(q.Row.EarlierJoined, q.Row.ChangeGeneration)
-	return q.CatchUpGeneration >= firstJoined || q.hasRunSince(q.Self, firstJoined)
+	return q.isOwnCopyCompleteSince(firstJoined) || q.hasRunSince(q.Self, firstJoined)
+}
+
+// isOwnCopyCompleteSince reports whether Self has caught up at generation or later, and has lost nothing since.
+// A process with a proven disk equals a predecessor that has only paused.
+func (q *Quorum) isOwnCopyCompleteSince(generation uint64) bool {
+	return q.CatchUpGeneration >= generation || q.ProvenGeneration >= generation && q.HasOwnCopy()
 }
 
 // hasRunSince reports whether node has had only one process since generation.

@@ -128,9 +128,17 @@ func (d *Disk) RecordRegistration(self *placement.Node) {
 
 // HasProvenCopy reports whether the node has voted in row, and its disk provably has all that it has acknowledged there.
 func (d *Disk) HasProvenCopy(clusterMap *placement.Map, row *placement.Group) bool {
-	self, _ := row.FindMember(d.options.NodeID)
-	requiredGeneration := max(self.Joined, d.options.WatermarkMemory.firstVersion.Load(), d.GetOldDisk(clusterMap).Version)
-	return d.locks.GetCatchUpGeneration(row.Index) >= requiredGeneration
+	self, isMember := row.FindMember(d.options.NodeID)
+	return isMember && d.GetProvenGeneration(clusterMap, row.Index) >= self.Joined
+}
+
+// GetProvenGeneration returns that of the group's last catch-up if the disk provably has all that the node has acknowledged since, and otherwise 0.
+func (d *Disk) GetProvenGeneration(clusterMap *placement.Map, index placement.GroupIndex) uint64 {
+	generation := d.locks.GetCatchUpGeneration(index)
+	if generation < max(d.options.WatermarkMemory.firstVersion.Load(), d.GetOldDisk(clusterMap).Version) {
+		return 0
+	}
+	return generation
 }
 
 type format1Watermark struct{ *catchup.Watermark }
