@@ -37,6 +37,7 @@ The first attempt failed only a catch-up whose sources left the LSN undecided. T
 A condition in the planner was rejected without a build, because each member change would need a new audit.
 
 A member that is lost during that wait is not replaced, and `db check` needs its answer. Its node must start on an empty directory; see `TestKnownBugDisputeKeepsLostMember`.
+Letting `db resolve` omit that member was rejected by reasoning. It may hold the only batch of the other commit, and a lost node can return. Its replica would then have the kept commit's version with other rows.
 
 A swap at first lost one copy: the new member stored an empty marker, and the former one deleted its log. Two drains after a lost disk so deleted the successful commit.
 

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
+	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -51,6 +53,33 @@ func TestRegressionBatchExcludesFailedCommit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The failed commit is a chunk index whose chunk no member has.
+func TestRegressionUnreadableRivalBlocksNoResolution(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		defer process.Close()
+		s.createStripes()
+		unblockCheckpoints := s.blockMessages(selectTypes("", &wire.SetCheckpoint{}))
+		index := wire.ChunkIndex{BlockCount: 8, ChunksByShard: [][]wire.ChunkReference{{{ID: wire.ChunkID{LSN: 1, Checksum: 1}, FirstBlock: 1, LastBlock: 1}}, nil}}
+		owner := s.storeRivalPayload(codec.AppendValue([]byte{byte(wire.RecordChunkIndex)}, &index), false)
+		time.Sleep(checkpointDelay)
+		owner.client.killProcess()
+		s.emptyDisk('C', "E")
+		unblockCheckpoints()
+		s.waitForHealth(status.Unavailable)
+		damages, err := process.FindDamage(s.ctx)
+		s.requireSuccess("check the databases", err)
+		selectedIDs := slices.DeleteFunc(damages[0].ConflictingCommits, func(commitID string) bool {
+			exporter := s.startOperator()
+			defer exporter.Close()
+			return exporter.SelectCommit(s.ctx, s.model.name, commitID) != nil
+		})
+		s.requireEqual("number of commits that can be selected", len(selectedIDs), 1)
+		s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, selectedIDs[0]))
+		s.verifyOn(memberLetters, owner)
+	})
 }
 
 // storeUnreadHint gives D a hint with the only part of a batch, which no replica can fetch.

@@ -54,7 +54,9 @@ func (c *Catalog) checkCommitFitsShards(ctx context.Context, name string, disput
 			continue
 		}
 		rival, err := c.readConflictingCommit(ctx, name, rivalChecksum)
-		if err != nil {
+		if err != nil && selected.explainsAllBlocks(batches) {
+			continue // No content of the rival could refuse this commit.
+		} else if err != nil {
 			return err
 		}
 		if !rival.isMissingFrom(batches, clusterMap.Layout) && selected.lacksBlockOf(rival, batches) {
@@ -118,4 +120,21 @@ func (c conflictingCommit) lacksBlockOf(rival conflictingCommit, batches []quoru
 		}
 		return false
 	})
+}
+
+// explainsAllBlocks reports whether the commit's log writes every block that the successful commit may have written to batches.
+// A copied replica lists further blocks. Those are unchanged if a complete batch of their shard omits them.
+func (c conflictingCommit) explainsAllBlocks(batches []quorum.ShardChanges) bool {
+	for _, batch := range batches {
+		for index, checksum := range batch.Checksums {
+			omitsBlock := func(other quorum.ShardChanges) bool {
+				_, isListed := other.Checksums[index]
+				return other.Shard == batch.Shard && other.IsComplete && !isListed
+			}
+			if !c.isInLog[blockChecksum{index, checksum}] && !slices.ContainsFunc(batches, omitsBlock) {
+				return false
+			}
+		}
+	}
+	return true
 }
