@@ -24,18 +24,27 @@ The peers' repair copied the node's shards before that comparison. So a node tha
 | Compare the checksums of the records | Built first. It misses every database whose checkpoint has passed the lost commits, and cannot tell a log that has continued from one that has not |
 | Tag each shard version with its record's checksum | Not built. A replica that is behind has a version whose checksum nobody keeps |
 
+## Further restarts
+
+The ends were first only in memory, so a second restart of the restored members hid the loss. A member now stores them in its commit log if it catches up from too few voters, or from one that has started during its own outage.
+It keeps the first four lists, answers with the earliest that follows the requester's disk, and drops them when an anti-entropy pass finds that every member votes. Keeping only the first list was rejected: that can be of an earlier power loss.
+
+The test of that fix failed with frequent anti-entropy passes: a peer copied the lost records before their holder had compared them. So did the catch-ups of members that restarted together with it.
+A member that has copied nothing yet now lists its disk's position, and each copier makes the same comparison for it. Making the holder refuse its lists was rejected, because after a power loss all members need each other's.
+
 ## Cost
 
-A voter keeps one number for each database that it had at its start, and a list of locks has one more integer for each. After a restart of most nodes, repair can start up to 3 s later. Nodes of release 0.3.0 list no ends.
+A voter keeps a hash and a number for each database that it had at its start, and a list of locks has one more integer for each. A restart of most members writes those to the commit log, in a new kind of entry; a rolling restart writes none. After a restart of most nodes, repair can start up to 3 s later. Nodes of release 0.3.0 list no ends.
 
 ## What remains
 
 The comparison finds nothing in these cases:
 
-- Every member that had started with the restore has restarted again. `TestKnownBugReturningNodeReplacesCommitsAfterSecondRestart` shows it. Storing the ends in the commit log would close it, and was not tried.
-- The node's lost writes are only in shards, in moved logs, in databases that the snapshots lack, or in one record without a checkpoint.
-- A peer's anti-entropy pass reads the node first, or the catch-up takes more than 3 s.
+- The node's lost writes are only in shards, in moved logs, in databases that the snapshots lack, or in one record without a checkpoint. `TestKnownBugReturningNodeReplacesDatabaseThatSnapshotsLack` shows the third.
+- The other members have restarted again, and had full disks at the restore or had stored four lists before it.
+- The node's catch-up takes more than 3 s, so that a peer's repair copies its shards.
 
 ## Tests
 
 `TestReturningNodeReplacesNoLaterCommit` was expected to fail, and also fails without the delay of the shard lists. `TestReturningHolderKeepsLostCommits` covers the records and the restart, and `TestReturningNodeBringsCommitsBackToUnchangedLog` the log that has not continued.
+`TestReturningNodeReplacesNoCommitAfterFurtherRestarts` was expected to fail, and `TestMembersCopyNoLostCommitFromReturningNode` fails without the copiers' comparison.

@@ -54,6 +54,7 @@ func (n *Node) hasOwnerlessLog(index placement.GroupIndex) bool {
 func (n *Node) runAntiEntropyPass(clusterMap *placement.Map, index placement.GroupIndex) error {
 	pollErr := n.pollCheckpoints(clusterMap, index)
 	lists, copyErr := n.copyOwnerlessLogs(clusterMap, index)
+	n.releaseLogEnds(clusterMap.Groups[index], lists)
 	return errors.Join(
 		pollErr, copyErr, n.purgeTombstones(clusterMap, index, lists),
 		n.forgetEmptyLogs(clusterMap.Layout, index, acceptor.GetRetention(clusterMap.LeaseDuration)),
@@ -77,6 +78,9 @@ func (n *Node) copyOwnerlessLogs(clusterMap *placement.Map, index placement.Grou
 	c.excludePurgedStates(func(_ transport.Endpoint, state *wire.LockState) bool {
 		return n.getStoredState(index, state.Name).DeniesRank(state.GetRank())
 	})
+	if err := c.checkSourcesHaveNoLostCommit(); err != nil {
+		return nil, err
+	}
 	states, _ := commitlog.MergeLockLists(c.lists)
 	return c.lists, c.copyDatabases(slices.DeleteFunc(states, func(state wire.LockState) bool {
 		// Nothing else replaces a chunk that no record needs, or a payload of an idle owner.

@@ -66,7 +66,7 @@ func (n *Node) finishCatchUp(clusterMap *placement.Map, index placement.GroupInd
 // copySources copies the databases of enough sources. The node then has all that the group
 // has acknowledged before generation. knowsLeases says that the sources have reported every valid lease.
 func (n *Node) copySources(clusterMap *placement.Map, row *placement.Group, awaitsAll bool) (generation uint64, knowsLeases bool, err error) {
-	request := wire.ListLocks{Group: row.Index, Generation: row.Generation, BootID: n.bootID}
+	request := wire.ListLocks{Group: row.Index, Generation: row.Generation, BootID: n.bootID, DiskTick: n.getDiskTick()}
 	slots := n.acquireSourceSlot(row)
 	firstPages, isResuming, err := n.chooseSources(clusterMap, &request, awaitsAll)
 	<-slots

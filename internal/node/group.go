@@ -29,7 +29,9 @@ type group struct {
 	awaitedNodes     []placement.NodeID
 	// initialCommits is nil before the process's first copy, and empty once it has voted.
 	initialCommits catchup.InitialCommits
-	startEnds      catchup.LogEnds
+	// hasCopiedLogs is set before the process first changes the logs.
+	hasCopiedLogs bool
+	startEnds     catchup.LogEnds
 	// merge is nil until a recovery affects the group.
 	merge *logMerge
 	// incompleteLogs are the databases that the next anti-entropy pass copies although they may have owners.

@@ -86,6 +86,9 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	if err := n.checkNoLostCommit(row.Index, c.lists); err != nil {
 		return false, err
 	}
+	if err := c.checkSourcesHaveNoLostCommit(); err != nil {
+		return false, err
+	}
 	if err := c.copyDatabases(states); err != nil {
 		return false, err
 	}
@@ -93,7 +96,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 		return false, *err
 	}
 	if !isResuming {
-		n.recordStartEnds(clusterMap.Layout, row, states)
+		n.recordStartEnds(clusterMap.Layout, row, states, countMissingVoters(row, firstPages) > 0 || hasEndsAfter(c.lists, request.DiskTick))
 	}
 	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, floors)
 }
@@ -142,6 +145,10 @@ func (c *logCopier) acquireSlot(ctx context.Context, state *wire.LockState) chan
 }
 
 func (c *logCopier) copyDatabases(states []wire.LockState) error {
+	g := &c.node.groups[c.groupIndex]
+	g.mutex.Lock()
+	g.hasCopiedLogs = true
+	g.mutex.Unlock()
 	copiers, ctx := errgroup.WithContext(c.node.ctx)
 	for _, state := range states {
 		slots := c.acquireSlot(ctx, &state)

@@ -108,9 +108,12 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 	list.Generation, list.Floors = row.Generation, n.locks.GetFloors(request.Group)
 	if peer.Role == transport.RoleNode {
 		list.Disks, list.WasVoter = n.disk.GetEvidence(), g.WasVoter(row, n.options.ID)
+		if !g.hasCopiedLogs {
+			list.DiskTick = n.getDiskTick()
+		}
 	}
-	now := n.options.Clock()
-	list.RemainingUnknownLease, list.StartGeneration = g.GetRemainingUnknownLease(now), g.startEnds.Generation
+	now, ends := n.options.Clock(), n.locks.GetLogEnds(request.Group).SelectEnds(request.DiskTick, g.startEnds)
+	list.RemainingUnknownLease, list.StartGeneration = g.GetRemainingUnknownLease(now), ends.Generation
 	for _, database := range n.locks.ListDatabases(request.Group) {
 		name := database.GetName()
 		if name <= request.AfterName || !peer.CanAccess(placement.GetDatabaseName(name)) {
@@ -122,7 +125,7 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 		}
 		state := g.peekLease(database).getState(now)
 		state.ChunkLSN = database.GetChunkLSN()
-		state.StartLSN = g.startEnds.LSNs[name]
+		state.StartLSN = ends.GetLSN(name)
 		list.Locks = append(list.Locks, *state)
 	}
 	return list, nil

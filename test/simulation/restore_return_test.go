@@ -377,6 +377,11 @@ func listReturningNodeMutations() []mutation {
 // No tick and no report separates the snapshot from A's last writes, so its position is one that a power loss also gives.
 func (s *scenario) returnWithUnreportedCommits(useCluster func()) (refusalCount int) {
 	s.createStripes()
+	return s.restoreWithoutA(useCluster)
+}
+
+// restoreWithoutA is returnWithUnreportedCommits for a database that need not exist.
+func (s *scenario) restoreWithoutA(useCluster func()) (refusalCount int) {
 	absent, restoreServers := s.getMember('A'), s.copyServers("BCDE")
 	s.databases = nil
 	s.commitInNewProcess("12L")
@@ -411,13 +416,59 @@ func TestReturningNodeBringsCommitsBackToUnchangedLog(t *testing.T) {
 	})
 }
 
-// Only the processes that have started with the restore know where the logs ended then.
-func TestKnownBugReturningNodeReplacesCommitsAfterSecondRestart(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.returnWithUnreportedCommits(func() {
-			s.commitInNewProcess("N")
-			s.restartMembers("BCDE")
+// Only the catch-ups that have followed the restore have found where the logs ended then.
+func TestReturningNodeReplacesNoCommitAfterFurtherRestarts(t *testing.T) {
+	const antiEntropyInterval = 3 * time.Second
+	for _, counts := range [][2]int{{0, 1}, {0, 5}, {5, 1}} {
+		t.Run(fmt.Sprint(counts[0], " earlier, ", counts[1], " later"), func(t *testing.T) {
+			runScenarioWith(t, func(changed *settings) { changed.AntiEntropyInterval = antiEntropyInterval }, func(s *scenario) {
+				restartRepeatedly := func(members string, count int) {
+					for range count {
+						s.restartMembers(members)
+						time.Sleep(2 * antiEntropyInterval) // Each member has then made a pass over all its groups.
+					}
+				}
+				s.createStripes()
+				restartRepeatedly(memberLetters, counts[0])
+				refusalCount := s.restoreWithoutA(func() {
+					s.commitInNewProcess("N")
+					restartRepeatedly("BCDE", counts[1])
+				})
+				s.requireSuccess("value after A's return", s.checkValueOnA())
+				s.requireEqual("A refuses one start after another", refusalCount > 10, true)
+				s.requireSuccess("value on the other members", s.checkValueOn('B', 'N'))
+			})
 		})
+	}
+}
+
+// The other members list A's locks before A has compared them: in their own catch-ups, or in anti-entropy passes.
+func TestMembersCopyNoLostCommitFromReturningNode(t *testing.T) {
+	for _, restartedMembers := range []string{"", "BCDE"} {
+		t.Run(fmt.Sprint(len(restartedMembers), " restarts"), func(t *testing.T) {
+			runScenarioWith(t, func(changed *settings) {
+				if restartedMembers == "" {
+					changed.AntiEntropyInterval = 300 * time.Millisecond
+				}
+			}, func(s *scenario) {
+				refusalCount := s.returnWithUnreportedCommits(func() {
+					s.commitInNewProcess("N")
+					s.applyToMembers(restartedMembers, (*nodeHost).cutPower)
+					time.AfterFunc(500*time.Millisecond, func() { s.applyToMembers(restartedMembers, (*nodeHost).startProcess) })
+					// A is then among the first sources that answer.
+					time.AfterFunc(time.Second, s.blockMessages(selectTypes("D", &wire.ListLocks{})))
+				})
+				s.requireSuccess("value after A's return", s.checkValueOn('B', 'N'))
+				s.requireEqual("A refuses one start after another", refusalCount > 10, true)
+			})
+		})
+	}
+}
+
+// The log ends omit a name without a database, because a deletion and its purge leave the same state.
+func TestKnownBugReturningNodeReplacesDatabaseThatSnapshotsLack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.restoreWithoutA(func() { s.commitInNewProcess("N") })
 		knownbug.ExpectFailure(t, "a returning node replaces later commits by lost ones", s.checkValueOnA())
 	})
 }

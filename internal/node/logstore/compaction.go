@@ -81,6 +81,11 @@ func (s *Store) compactGroupStates(segment uint64) error {
 				return err
 			}
 		}
+		if isInSegments(state.logEndsLocation, segment) {
+			if _, err := s.writeLogEndsLocked(group, state.logEnds, s.commitLog.AppendCopy); err != nil {
+				return err
+			}
+		}
 		if isInSegments(state.catchUpLocation, segment) {
 			if _, err := s.writeCatchUpLocked(group, state.catchUpGeneration, s.commitLog.AppendCopy); err != nil {
 				return err

@@ -9,7 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// DropGroup durably removes the databases, the floors and the catch-up generation of group.
+// DropGroup durably removes the databases, the floors, the log ends and the catch-up generation of group.
 // The mutators of a removed Database fail with wire.StatusNotFound.
 func (s *Store) DropGroup(group placement.GroupIndex) error {
 	sequence, databases, err := s.appendDropGroup(group)
@@ -57,6 +57,7 @@ func (s *Store) removeGroupLocked(group placement.GroupIndex, free freeFunc) {
 	state := s.ensureGroupLocked(group)
 	state.setCatchUp(0, wal.Location{}, free)
 	state.setFloors(wire.Floors{}, wal.Location{}, free)
+	state.setLogEnds(nil, wal.Location{}, free)
 	for _, database := range state.databases {
 		s.removeDatabaseLocked(database, free)
 	}

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
@@ -46,6 +47,8 @@ const (
 	kindRecordEpoch
 	// kindHistory holds the history under which the later entries were written. The last one wins.
 	kindHistory
+	// kindLogEnds holds the catchup.LogEndsList of a group. The last one wins.
+	kindLogEnds
 )
 
 type entry struct {
@@ -63,6 +66,7 @@ type entry struct {
 	chunkID     wire.ChunkID
 	chunk       []byte
 	history     *placement.History
+	logEnds     catchup.LogEndsList
 }
 
 // CodeFields implements codec.Value.
@@ -108,6 +112,8 @@ func (e *entry) CodeFields(c *codec.Codec) {
 			e.history = new(placement.History)
 		}
 		e.history.CodeFields(c)
+	case kindLogEnds:
+		codec.CodeValues(c, (*[]catchup.LogEnds)(&e.logEnds))
 	case kindDropGroup, kindResetCatchUps, kindDropDatabase:
 	case kindChunk, kindLostChunk:
 		codec.CodeInteger(c, &e.databaseID)

@@ -59,6 +59,8 @@ func (r *replayer) applyCommitEntry(location wal.Location, data []byte) error {
 		s.ensureGroupLocked(e.group).setCatchUp(e.generation, location, r.addDeadLocation)
 	case kindFloors:
 		s.ensureGroupLocked(e.group).setFloors(e.floors, location, r.addDeadLocation)
+	case kindLogEnds:
+		s.ensureGroupLocked(e.group).setLogEnds(e.logEnds, location, r.addDeadLocation)
 	case kindHistory:
 		s.history.setEntry(e.history, location, r.addDeadLocation)
 	case kindDropGroup:

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/node/catchup"
 	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/node/walwire"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
@@ -46,6 +47,9 @@ type groupState struct {
 	floors          wire.Floors
 	// floorsLocation is zero if the group has no entry of kindFloors.
 	floorsLocation wal.Location
+	logEnds        catchup.LogEndsList
+	// logEndsLocation is zero if the group has no entry of kindLogEnds.
+	logEndsLocation wal.Location
 }
 
 // Store is the lock objects of one node. It is safe for concurrent use.

@@ -260,10 +260,10 @@ func TestFullDiskAcceptsFencesAndRecoversAfterACheckpoint(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	for kind := kindState; kind <= kindHistory; kind++ {
+	for kind := kindState; kind <= kindLogEnds; kind++ {
 		f.Add(codec.AppendValue(nil, &entry{
 			kind: kind, name: "a", checkpoint: createCheckpoint(3), logEntry: wire.LogEntry{Record: *createRecord(4, 1, 5)}, chunk: []byte("b"),
-			history: createHistory(6),
+			history: createHistory(6), logEnds: createLogEnds(7),
 		}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -34,6 +34,7 @@ func FetchLockLists(ctx context.Context, network transport.Network, clusterMap *
 			if page.StartGeneration != list.StartGeneration {
 				list.StartGeneration = 0
 			}
+			list.DiskTick = min(list.DiskTick, page.DiskTick)
 		}
 		lists[index] = &list
 	}

@@ -284,6 +284,8 @@ type ListLocks struct {
 	BootID uint64
 	// AcceptsBlank is set by a node during MergeLogs. The receiver then answers from an empty or old disk too, and for a group that it has left.
 	AcceptsBlank bool
+	// DiskTick, unless it is 0, is the history position of the sender's disk at its start. It selects LockList.StartGeneration.
+	DiskTick uint64
 }
 
 // CodeFields implements codec.Value.
@@ -295,6 +297,9 @@ func (l *ListLocks) CodeFields(c *codec.Codec) {
 	codec.CodeFixed64(c, &l.BootID)
 	if c.HasVersion(version4) {
 		codec.CodeBool(c, &l.AcceptsBlank)
+	}
+	if c.HasVersion(version5) {
+		codec.CodeInteger(c, &l.DiskTick)
 	}
 }
 
@@ -316,8 +321,10 @@ type LockList struct {
 	Floors     Floors
 	// RemainingUnknownLease is the time for which the member still refuses every new owner, after a restart of its group.
 	RemainingUnknownLease time.Duration
-	// StartGeneration is that of the catch-up by which this process of the member has become a voter, or 0.
+	// StartGeneration is that of the earliest catch-up after ListLocks.DiskTick whose log ends the member has, or 0.
 	StartGeneration uint64
+	// DiskTick, unless it is 0, says that Locks is what the member's disk had at its start, at that history position.
+	DiskTick uint64
 }
 
 // FindState returns the member's state of name, with its floors. The list must have all pages.
@@ -344,6 +351,7 @@ func (l *LockList) CodeFields(c *codec.Codec) {
 	}
 	if c.HasVersion(version5) {
 		codec.CodeInteger(c, &l.StartGeneration)
+		codec.CodeInteger(c, &l.DiskTick)
 	}
 }
 
