@@ -53,3 +53,4 @@ lock's majority refuses. Three of four holders for a fence would also stop every
 
 `test/simulation/domain_test.go` has a scenario for each route, and a mutation that makes it fail. `durability_test.go` checks every commit, chunk, checkpoint and trim of every seed from the labels alone.
 The seeds from 750,000,000 on have unequal zones and racks, and relabel and drain nodes.
+`TestKnownBugOnlyNodeOfSecondZoneStopsCommits` shows the first cost.

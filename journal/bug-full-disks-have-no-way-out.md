@@ -50,6 +50,7 @@ Beyond that the largest pins end, and so do the pins of freed chunks after one l
 A member that has lost power cannot prove that it did not acknowledge a record or a chunk with only one or two other copies. It must store that, or else not vote. If those exceed the reserves,
 5 MiB of records and 10 MiB of chunks, it waits for space, and a group with three such members is unavailable.
 A marker without the payload would let it vote. But the marker counts as a copy in a catch-up's omission and a reader's confirmation, and keeps a recovery from discarding the record. I did not build that.
+Voting for all other databases was examined too, and not built. The first vote ends the evidence that a disk is old, so a later catch-up would count this one as complete although it lacks the record.
 
 A last record also needs the reserve if no majority has it and none lacks it, as beside a stopped member or in a group of four. A model that tested the fix filled two disks first under 32 writers of 1 MB rows,
 and 17 to 25 of the 32 opens then failed. The record may be committed, with its third copy on the stopped member or on a disk that has lost it, so it cannot be discarded.

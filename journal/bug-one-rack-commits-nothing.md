@@ -24,4 +24,4 @@ Groups with at most two members in each rack are unaffected.
 
 ## Tests
 
-`TestRegressionOneRackCommitsWithoutMonitors` and `TestCommitWaitsForASecondRack`.
+`TestRegressionOneRackCommitsWithoutMonitors` and `TestCommitWaitsForASecondRack`. `TestPromiseOneSlowNodeCausesNoWaitForASecondRack` shows that the wait takes two slow members.

@@ -23,4 +23,5 @@ Without that device, or without permission to read it, nothing in the guest diff
 
 ## Tests
 
-`TestResumedMachineDoesNotVote` changes an injected counter in the simulation, which cannot copy a process. `TestMachineGenerationFollowsVMClockPage` maps a file with the page's layout.
+`TestResumedMachineDoesNotVote` changes an injected counter in the simulation. `TestMachineGenerationFollowsVMClockPage` maps a file with the page's layout.
+`TestKnownBugResumedMachineWithoutVMClockHidesCommit` shows what remains. It pauses a process, lets a second one with the same boot ID and disk acknowledge a commit, and resumes the first.

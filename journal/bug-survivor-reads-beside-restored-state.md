@@ -24,4 +24,4 @@ After a restart of most nodes, a read-only transaction, an export, a clone and a
 
 ## Tests
 
-`TestReaderAfterRestoreWaitsForSurvivingOwner` and `TestPredecessorAfterRestoreWaitsForSurvivingOwner` were expected to fail. `TestOwnerWithValidTermWaitsForNoUnknownLease` covers the exemption.
+`TestReaderAfterRestoreWaitsForSurvivingOwner` and `TestPredecessorAfterRestoreWaitsForSurvivingOwner` were expected to fail. `TestOwnerWithValidTermWaitsForNoUnknownLease` covers the exemption, and `TestKnownBugReaderAndLapsedOwnerWaitAfterPowerLoss` shows the cost.

@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta/deltatest"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -35,6 +36,26 @@ func (s *scenario) createDivergence(databases operator) {
 			_, err = file.WriteAt(other, size-blockSize)
 			s.requireSuccess("replace the last block", errors.Join(sizeErr, err, file.Close()))
 		})
+	})
+}
+
+// A node of release 0.3.0 could leave such replicas. The restart verifies only their checksums.
+func TestKnownBugHealthyWithReplicasThatDiffer(t *testing.T) {
+	runWithLargeShard(t, func(s *scenario) {
+		databases := s.startOperator()
+		defer databases.Close()
+		s.createDivergence(databases)
+		s.applyToMembers("BC", func(host *nodeHost) {
+			host.shutDownMachine()
+			host.startProcess()
+		})
+		time.Sleep(time.Minute)
+		divergences, err := databases.CompareReplicas(s.ctx, "")
+		s.requireSuccess("compare the replicas", err)
+		damages, err := databases.FindDamage(s.ctx)
+		s.requireSuccess("check the databases", err)
+		isHidden := len(divergences) > 0 && len(damages) == 0 && s.checkHealth() == nil
+		knownbug.ExpectFailure(t, "the status is healthy although replicas differ", checkEqual(isHidden, false))
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -130,6 +131,18 @@ func TestRegressionCommitNeedsSecondZoneAfterZoneDrain(t *testing.T) {
 		lastMember.killProcess()
 		s.requireError("commit in zone b alone", owner.fillBlocks(1, 1, 'p'), quorum.ErrUnknownOutcome)
 		s.requireEqual("health", s.evaluateStatus().Health, status.Unavailable)
+	})
+}
+
+// Four of five members run, but a commit on them would not survive the loss of zone b.
+func TestKnownBugOnlyNodeOfSecondZoneStopsCommits(t *testing.T) {
+	runWithTwoZones(t, func(s *scenario, lastMember *nodeHost) {
+		owner := s.openOn(memberLetters)
+		lastMember.killProcess()
+		knownbug.ExpectFailure(t, "with two zones left, one stopped node stops commits", owner.fillBlocks(1, 1, 'p'))
+		owner.client.killProcess()
+		lastMember.startProcess()
+		s.requireProgress(s.model, []*client{s.startLimitedClient(memberLetters)})
 	})
 }
 
@@ -286,6 +299,29 @@ func TestCommitWaitsForASecondRack(t *testing.T) {
 			start := time.Now()
 			s.requireSuccess("commit", owner.fillBlocks(0, 1, value))
 			s.requireEqual("the commit waits for another rack", time.Since(start) >= delay, true)
+		}
+		s.requireSuccess("close", owner.closeSession())
+	})
+}
+
+// The other member outside rack a supplies the second rack.
+func TestPromiseOneSlowNodeCausesNoWaitForASecondRack(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.Racks = "aaabc" }, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		for _, host := range s.nodes[:s.NodeCount] {
+			release := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+				if _, isAppend := message.Request.(*wire.Append); isAppend && message.Server == host.name {
+					return simnet.Hold
+				}
+				return simnet.Deliver
+			})
+			for value := range byte(8) {
+				start := time.Now()
+				s.requireSuccess("commit", owner.fillBlocks(0, 1, value))
+				s.requireAtMost("milliseconds of a commit beside "+host.name, time.Since(start).Milliseconds(), timing.TwoCopyTimeout.Milliseconds()/4)
+			}
+			release()
+			time.Sleep(s.Lease)
 		}
 		s.requireSuccess("close", owner.closeSession())
 	})

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +10,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/admin/status"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -15,6 +18,8 @@ import (
 
 // livenessSeedCount is the number of clusters of TestRandomFullDisksHaveAWayOut. -first-seed selects others.
 const livenessSeedCount = 12
+
+var drainCountFlag = flag.Uint64("drains", 12, "the number of runs of TestRandomDrainsBesideFullDisksHaveAWayOut")
 
 func listLivenessMutations() []mutation {
 	return []mutation{
@@ -53,22 +58,23 @@ func drawLivenessSettings(random generator) settings {
 	return drawn
 }
 
+// growDatabase appends 16 blocks to a database of blockCount, and returns its new size. Full disks may fail each step.
+func (s *scenario) growDatabase(blockCount int) int {
+	writer := s.startLimitedClient(memberLetters)
+	defer writer.killProcess()
+	if owner, err := writer.openSession(s.model, quorum.OpenOptions{Creates: true}); err == nil && owner.fillBlocks(blockCount, 16, byte(blockCount)) == nil {
+		blockCount += 16
+		_ = owner.closeSession()
+	}
+	return blockCount
+}
+
 // Disks fill for good, amid growth, new weights and an added node. The operator then does what the status says: adds nodes, and drains the full ones.
 func TestRandomFullDisksHaveAWayOut(t *testing.T) {
 	for seed := range uint64(livenessSeedCount) {
 		runCluster(t, *firstSeedFlag+seed, drawLivenessSettings, func(c *cluster, random generator) {
 			s := &scenario{cluster: c, random: random, model: c.addDatabase("db")}
-			blockCount := 0
-			growDatabase := func() {
-				writer := s.startLimitedClient(memberLetters)
-				defer writer.killProcess()
-				// Full disks may fail each step.
-				if owner, err := writer.openSession(s.model, quorum.OpenOptions{Creates: true}); err == nil && owner.fillBlocks(blockCount, 16, byte(blockCount)) == nil {
-					blockCount += 16
-					_ = owner.closeSession()
-				}
-			}
-			growDatabase()
+			blockCount := s.growDatabase(0)
 			added, member := s.nodes[s.NodeCount], s.nodes[random.IntN(s.NodeCount)]
 			full := drawElement(random, []*nodeHost{member}, []*nodeHost{added}, []*nodeHost{member, added})
 			for _, host := range s.nodes {
@@ -83,7 +89,7 @@ func TestRandomFullDisksHaveAWayOut(t *testing.T) {
 				s.fillWithForeignFile(member)
 				member.startProcess()
 			}
-			growDatabase()
+			blockCount = s.growDatabase(blockCount)
 			added.startProcess()
 			if slices.Contains(full, added) {
 				// Its disk fills during its first moves.
@@ -94,7 +100,7 @@ func TestRandomFullDisksHaveAWayOut(t *testing.T) {
 				unblock()
 				added.startProcess()
 			}
-			growDatabase()
+			s.growDatabase(blockCount)
 			time.Sleep(checkpointDelay)
 
 			spares, isReplaced := s.nodes[s.NodeCount+1:], map[placement.NodeID]bool{}
@@ -112,6 +118,85 @@ func TestRandomFullDisksHaveAWayOut(t *testing.T) {
 				}
 				return checkStatusHealth(evaluated)
 			}))
+			s.requireProgress(s.model, []*client{s.startLimitedClient(memberLetters)})
+		})
+	}
+}
+
+// statusOperator takes only the actions that `picket status` names for the fields of a status.Cluster.
+type statusOperator struct {
+	*scenario
+	spares []*nodeHost
+	// hasRemedy has the nodes whose warning the operator has followed.
+	hasRemedy map[placement.NodeID]bool
+}
+
+// followStatus returns nil once the cluster is healthy, and every drain has ended.
+func (o *statusOperator) followStatus() error {
+	evaluated := o.evaluateStatus()
+	err := checkStatusHealth(evaluated)
+	for _, node := range evaluated.Nodes {
+		if node.State == status.NodeDraining {
+			err = errors.Join(err, fmt.Errorf("node %d is still draining", node.ID))
+		}
+		if node.IsDiskFull && !o.hasRemedy[node.ID] {
+			o.hasRemedy[node.ID] = o.tryRemedy(o.getNode(node.ID))
+		}
+	}
+	return err
+}
+
+// tryRemedy follows the warning about a full disk: it enlarges the disk, or adds a node and drains the full one. It returns false if the drain is refused.
+func (o *statusOperator) tryRemedy(full *nodeHost) bool {
+	if len(o.spares) == 0 || o.random.drawBool(0.3) {
+		o.logger.Info("OPERATOR enlarges the disk of " + full.name)
+		full.changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(0) })
+		return true
+	}
+	o.logger.Info("OPERATOR replaces " + full.name)
+	o.spares[0].zone = full.zone
+	o.spares[0].startProcess()
+	o.spares = o.spares[1:]
+	time.Sleep(registrationDelay)
+	o.sendDrain(full.id, false)
+	time.Sleep(registrationDelay)
+	return o.monitors.getMap().GetNode(full.id).State.IsRemoved()
+}
+
+// Full disks, drains, their cancellations, new weights and added nodes overlap in a random order.
+func TestRandomDrainsBesideFullDisksHaveAWayOut(t *testing.T) {
+	for seed := range *drainCountFlag {
+		runCluster(t, *firstSeedFlag+seed, drawLivenessSettings, func(c *cluster, random generator) {
+			s := &scenario{cluster: c, random: random, model: c.addDatabase("db")}
+			blockCount, nodeCount, isFilled := s.growDatabase(0), s.NodeCount, map[placement.NodeID]bool{}
+			for range 3 + random.IntN(6) {
+				host := s.nodes[random.IntN(nodeCount)]
+				restartHost := func(change func()) {
+					host.killProcess()
+					change()
+					host.startProcess()
+				}
+				switch action := drawElement(random, "fill", "fill", "drain", "drain", "cancel", "weight", "add", "grow"); action {
+				case "fill":
+					if !isFilled[host.id] {
+						isFilled[host.id] = true
+						restartHost(func() { s.fillWithForeignFile(host) })
+					}
+				case "drain", "cancel":
+					s.sendDrain(host.id, action == "cancel")
+				case "weight":
+					restartHost(func() { host.weight = uint32(1 + random.IntN(3)) })
+				case "add":
+					nodeCount = min(nodeCount+1, s.NodeCount+1)
+					s.nodes[nodeCount-1].startProcess()
+					time.Sleep(registrationDelay)
+				case "grow":
+					blockCount = s.growDatabase(blockCount)
+				}
+				time.Sleep(random.drawDuration(checkpointDelay, 4))
+			}
+			operator := statusOperator{s, s.nodes[nodeCount:], map[placement.NodeID]bool{}}
+			s.requireSuccess(fmt.Sprint("follow the status in seed ", *firstSeedFlag+seed), s.waitUntil(operator.followStatus))
 			s.requireProgress(s.model, []*client{s.startLimitedClient(memberLetters)})
 		})
 	}

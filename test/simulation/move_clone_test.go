@@ -23,33 +23,35 @@ func (s *moveScenario) sendAsClone(offset uint32, owner wire.Claim, buildRequest
 
 // A clone has the owner's epoch and token. It moves the log home and stores a checkpoint, and the first group forgets the log.
 func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
-	runMoveScenario(t, func(s *moveScenario) {
-		checkpointRequest := captureRequest[wire.SetCheckpoint](s.scenario)
-		stale := s.openMovedOwner(memberLetters)
-		time.Sleep(checkpointDelay)
-		stored := checkpointRequest.Load()
-		s.requireEqual("LSN of the checkpoint", stored.Checkpoint.LSN, stale.volume.GetStatus().LSN)
-		// Only the checkpoint may reveal the clone, as for an owner that reaches no holder of the clone's record.
-		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-			if message.Reply != nil {
-				if result, isRenewal := message.Reply.Body.(*wire.RenewResult); isRenewal && len(result.LogEnds) > 0 {
-					return simnet.Reset
+	for _, hidesLogEnds := range []bool{false, true} {
+		runMoveScenario(t, func(s *moveScenario) {
+			checkpointRequest := captureRequest[wire.SetCheckpoint](s.scenario)
+			stale := s.openMovedOwner(memberLetters)
+			time.Sleep(checkpointDelay)
+			stored := checkpointRequest.Load()
+			s.requireEqual("LSN of the checkpoint", stored.Checkpoint.LSN, stale.volume.GetStatus().LSN)
+			// With hidesLogEnds only the checkpoint reveals the clone, as for an owner that reaches no holder of the clone's record.
+			s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+				if hidesLogEnds && message.Reply != nil {
+					if result, isRenewal := message.Reply.Body.(*wire.RenewResult); isRenewal && len(result.LogEnds) > 0 {
+						return simnet.Reset
+					}
 				}
-			}
-			return simnet.Deliver
+				return simnet.Deliver
+			})
+			previous := stored.Checkpoint.Position
+			move := wire.Record{Position: wire.Position{LSN: previous.LSN + 1, Size: previous.Size, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: stored.Epoch}
+			move.Checksum = move.ComputeChecksum()
+			s.sendAsClone(firstOffset, stored.Claim, func(guard wire.Guard) wire.Message {
+				return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: move}}}
+			})
+			s.sendAsClone(homeOffset, stored.Claim, func(guard wire.Guard) wire.Message {
+				return &wire.SetCheckpoint{Guard: guard, Checkpoint: wire.Checkpoint{Position: move.Position, ShardVersions: stored.Checkpoint.ShardVersions}}
+			})
+			s.requireSuccess("forget the log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset), false) }))
+			s.requireError("commit of the stale clone", stale.fillBlocks(1, 1, 's'), quorum.ErrFailed)
 		})
-		previous := stored.Checkpoint.Position
-		move := wire.Record{Position: wire.Position{LSN: previous.LSN + 1, Size: previous.Size, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: stored.Epoch}
-		move.Checksum = move.ComputeChecksum()
-		s.sendAsClone(firstOffset, stored.Claim, func(guard wire.Guard) wire.Message {
-			return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: move}}}
-		})
-		s.sendAsClone(homeOffset, stored.Claim, func(guard wire.Guard) wire.Message {
-			return &wire.SetCheckpoint{Guard: guard, Checkpoint: wire.Checkpoint{Position: move.Position, ShardVersions: stored.Checkpoint.ShardVersions}}
-		})
-		s.requireSuccess("forget the log", s.waitUntil(func() error { return checkEqual(s.hasEpoch(firstOffset), false) }))
-		s.requireError("commit of the stale clone", stale.fillBlocks(1, 1, 's'), quorum.ErrFailed)
-	})
+	}
 }
 
 // A clone of an idle owner commits, and stops before its checkpoint.

@@ -8,6 +8,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func useMinuteLease(changed *settings) { changed.Lease = time.Minute }
@@ -135,4 +136,32 @@ func TestOwnerWithValidTermWaitsForNoUnknownLease(t *testing.T) {
 		s.requireEqual("the commit has waited for a lease", time.Since(restartTime) >= s.Lease, false)
 		s.requireSuccess("close", owner.closeSession())
 	})
+}
+
+// The nodes cannot tell a power loss from a restore that has lost a later owner's grant.
+func TestKnownBugReaderAndLapsedOwnerWaitAfterPowerLoss(t *testing.T) {
+	for _, isReader := range []bool{true, false} {
+		runScenarioWith(t, func(changed *settings) { changed.Lease = 20 * time.Second }, func(s *scenario) {
+			process := s.startOperator()
+			defer process.Close()
+			s.commitAsNewOwner(process, "a")
+			owner := s.openOn(memberLetters)
+			owner.requireCommit(0, "before")
+			startServers := s.cutPower(s.nodes[:s.NodeCount])
+			time.Sleep(2 * s.Lease)
+			startServers()
+			startTime := time.Now()
+			time.Sleep(s.Lease / 4)
+			if isReader {
+				reader, err := process.volumes.OpenReader(s.ctx, survivorDatabaseName)
+				s.requireSuccess("open a reader", err)
+				s.requireFirstByte(reader, 'a')
+				s.requireSuccess("close the reader", reader.Close(s.ctx))
+			} else {
+				owner.requireCommit(0, "after")
+			}
+			owner.client.killProcess()
+			knownbug.ExpectFailure(t, "a reader or a lapsed owner waits one lease after a power loss", checkEqual(time.Since(startTime) < s.Lease/2, true))
+		})
+	}
 }
