@@ -19,16 +19,19 @@ Restarts at 0.5 s per node still failed, for two reasons. The probe was sent onl
 With both corrected, real nodes pass at 0.5 s (3 of 3 runs).
 Requiring the last record always would have failed every reader beside a busy owner whose checkpoint has passed it.
 
+A restart of all members at once still failed a transaction after any other open, however long ago. Each probe now also remembers the checkpoint of a known process, and a log that has this position continues the reader's history.
+A checksum of the last data in the checkpoint was not built, because it changes the stored format.
+
 ## Cost
 
 One more round trip when a pin is replaced, and one probe at each renewal during a transaction.
 
 ## What remains
 
-After a restart of the whole home group between two renewals, a transaction whose pins are lost fails if a checkpoint has passed its last record, also on a shard that has not changed. Real nodes show it at 0.2 s per node.
+After a restart of the whole home group between two renewals, a transaction whose pins are lost fails if a checkpoint has passed its last record since the first of those renewals, also on a shard that has not changed. Real nodes show it at 0.2 s per node.
 The reader then has no known process, and the log no longer has its last record, exactly as after a restore and a new owner's commits. More frequent probes would only shorten the interval.
 
 ## Tests
 
-`TestReadTransactionMixesNoTwoHistories`, and `TestReadTransactionContinuesAfterARestartOfAllNodes`, `TestReadTransactionContinuesAfterARestartOfTheReplicas` and `TestReadTransactionContinuesAfterARollingRestart` for the cases without a loss.
+`TestReadTransactionMixesNoTwoHistories` and `TestReadTransactionRejectsAnotherCheckpointAtTheSameLSN`, and `TestReadTransactionContinuesAfterARestartOfAllNodes`, `TestReadTransactionContinuesAfterARestartOfTheReplicas`, `TestReadTransactionContinuesAfterAnOpenAndARestartOfAllMembers` and `TestReadTransactionContinuesAfterARollingRestart` for the cases without a loss.
 `TestKnownBugRestartsBetweenTwoRenewalsFailAReadTransaction` shows what remains.

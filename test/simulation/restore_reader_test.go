@@ -152,6 +152,41 @@ func TestReadTransactionContinuesAfterARestartOfTheReplicas(t *testing.T) {
 	})
 }
 
+// A renewal of the pins has found the other open's checkpoint on a known process.
+func TestReadTransactionContinuesAfterAnOpenAndARestartOfAllMembers(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		s.requireSuccess("read", s.readAcrossRestarts(func() {
+			time.Sleep(3 * time.Second)
+			s.restartEachMember(0)
+		}))
+	})
+}
+
+// The restored history reaches the LSNs of the reader's last record and of the later checkpoint, with another second block.
+func TestReadTransactionRejectsAnotherCheckpointAtTheSameLSN(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		survivor, other := s.startOperator(), s.startOperator()
+		defer survivor.Close()
+		defer other.Close()
+		s.commitSecondBlock(other, 'x')
+		restoreServers := s.copyAllServers()
+		s.commitSecondBlock(other, 'a')
+		reader, err := survivor.volumes.OpenReader(s.ctx, survivorDatabaseName)
+		s.requireSuccess("open a reader", err)
+		defer func() { s.requireSuccess("close the reader", reader.Close(s.ctx)) }()
+		_, err = reader.BeginRead(s.ctx)
+		s.requireSuccess("begin a read", err)
+		s.commitAsNewOwner(other, "")
+		time.Sleep(3 * time.Second)
+		restoreServers()
+		s.commitSecondBlock(other, 'n')
+		s.commitAsNewOwner(other, "")
+		_, err = readSecondBlock(reader)
+		s.requireError("read in the same transaction", err, quorum.ErrPinLost)
+	})
+}
+
+// The other open is between the same two renewals as the restarts.
 func TestKnownBugRestartsBetweenTwoRenewalsFailAReadTransaction(t *testing.T) {
 	runScenarioWith(t, useLongLease, func(s *scenario) {
 		err := s.readAcrossRestarts(func() { s.restartEachMember(200 * time.Millisecond) })

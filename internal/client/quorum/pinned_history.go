@@ -11,6 +11,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport/fanout"
 )
 
@@ -22,13 +23,37 @@ type historyProof struct {
 	processMap *placement.Map
 	// logMap is the map under which the read of the log has started. processMap can be a later one.
 	logMap *placement.Map
+	// checkpoint is the latest that a process of that history has reported.
+	checkpoint wire.Position
+}
+
+func (h *historyProof) isKnownProcess(response fanout.Response) bool {
+	node := h.processMap.GetNode(response.Node)
+	return node != nil && node.BootID == response.Reply.Clock.BootID
 }
 
 func (h *historyProof) hasKnownProcess(responses []fanout.Response) bool {
-	return slices.ContainsFunc(responses, func(response fanout.Response) bool {
-		node := h.processMap.GetNode(response.Node)
-		return node != nil && node.BootID == response.Reply.Clock.BootID
-	})
+	return slices.ContainsFunc(responses, h.isKnownProcess)
+}
+
+// findCheckpoint returns the latest of h.checkpoint and those that known processes report in probes.
+func (h *historyProof) findCheckpoint(probes []fanout.Response) wire.Position {
+	latest := h.checkpoint
+	for _, response := range probes {
+		if state, isState := response.Reply.Body.(*wire.LockState); isState && h.isKnownProcess(response) && state.Checkpoint.LSN > latest.LSN {
+			latest = state.Checkpoint.Position
+		}
+	}
+	return latest
+}
+
+// isContinuedBy reports whether current has last, or a later position of the same history. A position's checksum covers its predecessors.
+func (h *historyProof) isContinuedBy(current *Recovery, last wire.Position) bool {
+	hasPosition := func(expected wire.Position) bool {
+		position, _ := current.FindPosition(expected.LSN)
+		return position == expected
+	}
+	return hasPosition(last) || h.checkpoint.LSN > last.LSN && hasPosition(h.checkpoint)
 }
 
 // startProof follows a read of the log that has started under logMap.
@@ -53,8 +78,12 @@ func (p *pinnedLog) extendProof(proof *historyProof) {
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.proof == proof && proof.processMap != view.Map {
-			p.proof = &historyProof{processMap: view.Map, logMap: proof.logMap}
+		extended := historyProof{processMap: view.Map, logMap: proof.logMap, checkpoint: proof.checkpoint}
+		if !view.HasLossSince(proof.logMap, p.name, p.log.ListGroups()...) {
+			extended.checkpoint = proof.findCheckpoint(probes.Successes)
+		}
+		if p.proof == proof && extended != *proof {
+			p.proof = &extended
 		}
 		return nil
 	})
@@ -78,7 +107,7 @@ func (p *pinnedLog) verifyHistory(ctx context.Context, view *cluster.View, log R
 	log.Records = slices.Clip(log.Records) // FollowLog appends.
 	current, err := logreader.FollowLog(ctx, p.lease, log, p.loader.NewProgress(p.name))
 	// The only known processes may be outside the first majority.
-	if position, _ := current.FindPosition(last.LSN); err == nil && position != last && !probes.AwaitCondition(ctx, isProven) {
+	if err == nil && !proof.isContinuedBy(&current, last) && !probes.AwaitCondition(ctx, isProven) {
 		return errUnverifiedHistory
 	}
 	return err
