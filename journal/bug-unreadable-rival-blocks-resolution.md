@@ -1,6 +1,6 @@
 # An unreadable commit blocked the resolution of its rival
 
-Found by a model that read the check of [conflicting commits](bug-cloned-owner-and-lost-disk.md) against the shards, and shown in the simulation.
+Found by a model that read the check of [conflicting commits](bug-cloned-owner-and-lost-disk.md) against the shards, and shown in the simulation. **Part of it is open.**
 
 ## How it showed
 
@@ -16,9 +16,13 @@ If that read fails, the other commit may have written any block. The selected co
 
 The first attempt compared all listed blocks, and still refused: a replica that was copied after the lost disk lists unchanged blocks too. A block that a complete batch of its shard omits now counts as unchanged.
 
-## Cost and limits
+## Cost
 
-No further request. The commands still refuse if every replica of a shard with a batch was copied, or is incomplete and lists such a block.
+No further request.
+
+## What remains
+
+The commands still refuse if every replica with a complete batch of a shard has been copied since. `TestKnownBugUnreadableRivalBesideCopiedReplicasBlocksResolution` shows it.
 
 ## Tests
 

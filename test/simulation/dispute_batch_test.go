@@ -16,6 +16,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // The checkpoint of the successful commit has written its batch, but has not reached the lock object.
@@ -55,30 +56,49 @@ func TestRegressionBatchExcludesFailedCommit(t *testing.T) {
 	}
 }
 
-// The failed commit is a chunk index whose chunk no member has.
+// disputeWithUnreadableRival leaves a batch of the successful commit in the shards, and a failed commit whose chunk no member has.
+// It empties the disks of emptiedMembers one after another, and returns the IDs that an operator can select.
+func (s *scenario) disputeWithUnreadableRival(process operator, emptiedMembers string) (owner *session, commitIDs []string) {
+	s.createStripes()
+	unblockCheckpoints := s.blockMessages(selectTypes("", &wire.SetCheckpoint{}))
+	index := wire.ChunkIndex{BlockCount: 8, ChunksByShard: [][]wire.ChunkReference{{{ID: wire.ChunkID{LSN: 1, Checksum: 1}, FirstBlock: 1, LastBlock: 1}}, nil}}
+	owner = s.storeRivalPayload(codec.AppendValue([]byte{byte(wire.RecordChunkIndex)}, &index), false)
+	time.Sleep(checkpointDelay)
+	owner.client.killProcess()
+	for _, letter := range emptiedMembers {
+		s.emptyDisk(letter, "E")
+		time.Sleep(checkpointDelay)
+	}
+	unblockCheckpoints()
+	s.waitForHealth(status.Unavailable)
+	damages, err := process.FindDamage(s.ctx)
+	s.requireSuccess("check the databases", err)
+	s.requireEqual("number of commits", len(damages[0].ConflictingCommits), 2)
+	return owner, slices.DeleteFunc(damages[0].ConflictingCommits, func(commitID string) bool {
+		exporter := s.startOperator()
+		defer exporter.Close()
+		return exporter.SelectCommit(s.ctx, s.model.name, commitID) != nil
+	})
+}
+
 func TestRegressionUnreadableRivalBlocksNoResolution(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		process := s.startOperator()
 		defer process.Close()
-		s.createStripes()
-		unblockCheckpoints := s.blockMessages(selectTypes("", &wire.SetCheckpoint{}))
-		index := wire.ChunkIndex{BlockCount: 8, ChunksByShard: [][]wire.ChunkReference{{{ID: wire.ChunkID{LSN: 1, Checksum: 1}, FirstBlock: 1, LastBlock: 1}}, nil}}
-		owner := s.storeRivalPayload(codec.AppendValue([]byte{byte(wire.RecordChunkIndex)}, &index), false)
-		time.Sleep(checkpointDelay)
-		owner.client.killProcess()
-		s.emptyDisk('C', "E")
-		unblockCheckpoints()
-		s.waitForHealth(status.Unavailable)
-		damages, err := process.FindDamage(s.ctx)
-		s.requireSuccess("check the databases", err)
-		selectedIDs := slices.DeleteFunc(damages[0].ConflictingCommits, func(commitID string) bool {
-			exporter := s.startOperator()
-			defer exporter.Close()
-			return exporter.SelectCommit(s.ctx, s.model.name, commitID) != nil
-		})
-		s.requireEqual("number of commits that can be selected", len(selectedIDs), 1)
-		s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, selectedIDs[0]))
+		owner, commitIDs := s.disputeWithUnreadableRival(process, "C")
+		s.requireEqual("number of commits that can be selected", len(commitIDs), 1)
+		s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, commitIDs[0]))
 		s.verifyOn(memberLetters, owner)
+	})
+}
+
+// A copied replica lists all its blocks as changed, so the unreadable commit may have written any of them.
+func TestKnownBugUnreadableRivalBesideCopiedReplicasBlocksResolution(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		process := s.startOperator()
+		defer process.Close()
+		_, commitIDs := s.disputeWithUnreadableRival(process, "CBA")
+		knownbug.ExpectFailure(t, "no commit can be selected beside an unreadable one", checkEqual(len(commitIDs), 1))
 	})
 }
 
