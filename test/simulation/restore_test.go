@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
 // Only A, B and C have the commits, and no monitor runs between the snapshots and the restore.
@@ -84,11 +85,33 @@ func TestKnownBugRestoredDisksHideLastWrites(t *testing.T) {
 		s.applyToMembers("AB", (*nodeHost).cutPower)
 		s.applyToMembers("AB", (*nodeHost).startProcess)
 		knownbug.ExpectFailure(t, "restored disks hide their last writes", s.checkUnmodeledOpen(owner))
-		// No process that has started with the restore remains, so only the records show the loss.
+		s.restartMembers("AB")
+		s.requireRefusedStarts(s.getMember('C'))
+	})
+}
+
+// The members' lists of log ends are full before the restore, so after their next restart only the records show the loss.
+func TestReturningHolderWarnsWithoutLogEnds(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.createStripes()
+		s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+			if request, isList := message.Request.(*wire.ListLocks); isList && request.AwaitsFlush {
+				return simnet.Reset // An anti-entropy pass would drop the lists.
+			}
+			return simnet.Deliver
+		})
+		for range 8 {
+			s.restartMembers(memberLetters)
+		}
+		owner := s.loseUnreportedCommits()
+		s.applyToMembers("AB", (*nodeHost).cutPower)
+		s.applyToMembers("AB", (*nodeHost).startProcess)
+		s.requireEqual("the open lacks commits", s.checkUnmodeledOpen(owner) != nil, true)
 		s.restartMembers("AB")
 		s.getMember('C').startProcess()
 		time.Sleep(registrationDelay)
-		s.requireEqual("C has found the loss", wire.GetCounterValue(s.getMember('C').getReport().Counters, "diverged_logs") > 0, true)
+		report := s.getMember('C').getReport()
+		s.requireEqual("C has found the loss", report != nil && wire.GetCounterValue(report.Counters, "diverged_logs") > 0, true)
 	})
 }
 
