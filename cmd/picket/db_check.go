@@ -13,7 +13,7 @@ func newCheckCommand(flags *databaseFlags) *cobra.Command {
 		Long: `Check each database's log and the versions of its replicas, as is needed after
 ` + "`picket node abandon`" + `. It also lists those with a block that the nodes have found bad on every replica.
 It reads no blocks itself, and cannot find lost commits of which no node has a trace.
-It needs admin.json, and an answer from every replica.
+It needs admin.json, and an answer from every replica that is not abandoned.
 
 Exit status: 0 if no database is damaged, otherwise 1.`,
 		Example: "  picket db check --config admin.json",

@@ -122,7 +122,7 @@ func formatSummary(cluster *status.Cluster) string {
 		}
 	}
 	if cluster.DamagedDatabaseCount > 0 {
-		addLine("Damage", "bring back the missing disks; if they are gone for good, `picket db check` lists the databases to restore")
+		addLine("Damage", "bring back the missing disks; if they are abandoned or gone for good, `picket db check` lists the databases to restore")
 	}
 	if cluster.UnderReplicatedShardCount+cluster.UnderReplicatedLogCount > 0 {
 		addLine("Copies", "%d shards and %d commit logs have fewer than three", cluster.UnderReplicatedShardCount, cluster.UnderReplicatedLogCount)

@@ -78,6 +78,27 @@ func TestAbandonListsADatabaseWithoutReplicas(t *testing.T) {
 	})
 }
 
+// C stays down, and is still a replica or has just lost that role.
+func TestCheckAndStatusAwaitNoAbandonedNode(t *testing.T) {
+	for name, changeSettings := range map[string]func(*settings){"replica": func(*settings) {}, "leaving": useShortLossTimeouts} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, changeSettings, func(s *scenario) {
+				s.createStripes()
+				destroyNode(s.getMember('C'))
+				s.restartOnEmptyDisks("AB")
+				s.requireRecovery(s.createAbandonRequest("ABC"))
+				time.Sleep(time.Minute)
+				databases := s.startOperator()
+				defer databases.Close()
+				damages, err := databases.FindDamage(s.ctx)
+				s.requireSuccess("check the databases", err)
+				s.requireEqual("number of damaged databases", len(damages), 1)
+				s.requireEqual("groups that wait for a disk", s.evaluateStatus().Groups.Waiting, 0)
+			})
+		})
+	}
+}
+
 // After the power loss, nothing proves that the disks of A and B are current.
 func TestAbandonEndsTheWaitForOneOfThreeNodes(t *testing.T) {
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {

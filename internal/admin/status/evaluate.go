@@ -111,7 +111,7 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 		leaving.LeavingCount++
 		if leaving.IsReachable {
 			completeHolders = append(completeHolders, group.Leaving)
-		} else if finding.HasLostData {
+		} else if finding.HasLostData && !c.Map.GetNode(group.Leaving).IsGivenUp() {
 			awaitedNodes = append(awaitedNodes, group.Leaving)
 		}
 	}

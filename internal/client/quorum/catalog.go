@@ -138,10 +138,10 @@ func (c *Client) VerifyLog(ctx context.Context, name string, knownLSN uint64) (b
 }
 
 // ListShards returns the shards and the hints of each group, from each of its members. The holders of its shards and
-// the standbys that are up must all answer, except for a leaving node that is down. It needs an admin certificate.
+// the standbys that are up must all answer, except for a leaving node that is down, and one whose disk is given up. It needs an admin certificate.
 func (c *Client) ListShards(ctx context.Context) ([]*wire.ShardList, error) {
 	return readGroups(ctx, c, func(ctx context.Context, view *cluster.View, group *placement.Group) ([]*wire.ShardList, error) {
-		nodes := placement.ListNodes(group.Members[:placement.ReplicaCount])
+		nodes := slices.DeleteFunc(placement.ListNodes(group.Members[:placement.ReplicaCount]), func(node placement.NodeID) bool { return view.GetNode(node).IsGivenUp() })
 		for _, node := range append(placement.ListNodes(group.Members), group.ListShardHolders()...) {
 			if view.GetNode(node).IsUp && !slices.Contains(nodes, node) {
 				nodes = append(nodes, node)
