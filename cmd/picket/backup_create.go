@@ -27,6 +27,7 @@ func (f *backupFlags) bindCopier(command *cobra.Command, copier *backup.Copier, 
 	command.Args = requireArguments(1, 1)
 	command.Flags().StringVar(&copier.Prefix, "prefix", "", "back up only the databases whose names start with this `text`")
 	command.RunE = f.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
+		databases.FollowServers(f.configPath)
 		objects, err := bucket.Open(arguments[0])
 		if err != nil {
 			return err

@@ -260,3 +260,26 @@ func TestServiceRecordsTheDeletionOfADatabaseThatItHasNeverListed(t *testing.T) 
 		return nil
 	})
 }
+
+func TestServiceOutlastsTheServersOfItsConfiguration(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.runBackup("create")
+	configuration, err := config.LoadClient(s.ClientConfigPath)
+	require.NoError(t, err)
+	first := s.GetNode(0)
+	configuration.Nodes, configuration.Monitors = []string{first.LoadNodeConfig().ListenAddress}, nil
+	configPath := s.SaveClientConfig(configuration)
+	first.Kill()
+	running := s.startService("--config", configPath)
+	running.waitForMetric("failures", func(count float64) bool { return count > 0 })
+	// Only the changed file names a running node.
+	configuration.Nodes = []string{s.GetNode(1).LoadNodeConfig().ListenAddress}
+	require.NoError(t, config.Save(configPath, configuration))
+	running.waitUntilCurrent()
+	// Only the map does.
+	configuration.Nodes = []string{first.LoadNodeConfig().ListenAddress}
+	require.NoError(t, config.Save(configPath, configuration))
+	s.executeAndClose("orders", createTable)
+	s.waitUntilRestorable()
+}

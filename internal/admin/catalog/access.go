@@ -33,6 +33,9 @@ func (c *Catalog) CheckReachable(ctx context.Context) error {
 	return err
 }
 
+// FollowServers is quorum.Client.FollowServers.
+func (c *Catalog) FollowServers(configPath string) { c.client.FollowServers(configPath) }
+
 // FetchHistory asks a server for the cluster's history.
 func (c *Catalog) FetchHistory(ctx context.Context) (*placement.History, error) {
 	if err := c.CheckReachable(ctx); err != nil {

@@ -88,3 +88,22 @@ func (c *Client) ReportSnapshotDeletion(ctx context.Context, lockName string) {
 	queue.StartFlush()
 	queue.AwaitFlush(ctx)
 }
+
+// FollowServers is for a process that calls FetchMap for as long as it runs, and precedes its first request.
+// FetchMap then asks the servers that the configuration at configPath has now, and after them the nodes of the client's map.
+func (c *Client) FollowServers(configPath string) {
+	c.cluster.ReloadSeeds = func() ([]transport.Endpoint, error) {
+		seeds, err := loadSeeds(configPath)
+		if err != nil {
+			seeds = slices.Clone(c.cluster.Seeds)
+		}
+		if view := c.cluster.GetView(); view != nil {
+			for _, node := range view.Nodes {
+				if node.IsUp && !slices.ContainsFunc(seeds, func(seed transport.Endpoint) bool { return seed.Address == node.Address }) {
+					seeds = append(seeds, transport.Endpoint{Address: node.Address, ServerName: transport.AnyNodeName})
+				}
+			}
+		}
+		return seeds, nil
+	}
+}

@@ -124,18 +124,20 @@ func ConnectForCallers(configuration *config.Client, configPath string, logger *
 		Zone: configuration.Zone, Host: host, ProcessID: os.Getpid(), Logger: logger,
 	}
 	if configPath != "" {
-		options.ReloadSeeds = func() ([]transport.Endpoint, error) {
-			current, err := config.LoadClient(configPath)
-			if err != nil {
-				return nil, err
-			}
-			return listSeeds(current), nil
-		}
+		options.ReloadSeeds = func() ([]transport.Endpoint, error) { return loadSeeds(configPath) }
 	}
 	client := NewClient(options)
 	network.HandleRevocation(client.handleRevocation)
 	client.closeNetwork, client.isReadOnly = network.Close, peer.IsReadOnly
 	return client, nil
+}
+
+func loadSeeds(configPath string) ([]transport.Endpoint, error) {
+	current, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return listSeeds(current), nil
 }
 
 func listSeeds(configuration *config.Client) []transport.Endpoint {
