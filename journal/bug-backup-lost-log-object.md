@@ -5,9 +5,13 @@ A model that fixed the backup listed this from reading. Only its marker showed t
 Each pass already finds the end of the log after the newest point. The new manifest now stores that LSN, and a restore or `verify` fails if no run has a record below it.
 The first version omitted deletions, which a model that tested it found: the last state of a deleted database had 2 of 10 rows.
 
-The log after the newest point has no such manifest, and only the audits of a running service check it. The point that they force stores the shortened end. A bucket that has lost its last object and marker is exactly what it was before them, so no reader can tell.
-A flag in each run, that its predecessor was stored, would reveal the other objects of that log. It was not implemented.
+The log after the newest point has no such manifest. So a service flags each run whose preceding record it has already stored, and a flagged run without that record is damage. The next point then stores that record as the end.
+A listing is not atomic, so a second one confirms the absence. Flagging every accepted predecessor was rejected: a killed service would leave false damage.
+
+A bucket that has lost its last objects and their markers is exactly what it was before them, so no reader can tell. Only the audits of a running service notice that, and the point that they force stores the shortened end.
+The same holds before a run without the flag: the first of a service's process, or one whose predecessor was still being uploaded.
 
 **Cost.** A restore with `--at` reads one more manifest, and `verify` the directories of the segments again. A pass that closes a gap or records a deletion now reads the directories of the log too.
+A restore with an `--at` after the newest point reads the directories of all later runs, and `verify` those of the bundles again.
 
-**Tests.** `TestLogObjectThatIsLostWithItsMarkerIsDamage` and `TestLostLogObjectOfADeletedDatabaseIsDamage`. `TestKnownBugLostEndOfTheNewestLogLooksLikeAGap` shows the rest.
+**Tests.** `TestLogObjectThatIsLostWithItsMarkerIsDamage`, `TestLostLogObjectAfterTheNewestPointIsDamage`, `TestLostBundleBeforeAStoredOneIsDamage` and `TestLostLogObjectOfADeletedDatabaseIsDamage`. `TestKnownBugLostEndOfTheNewestLogLooksLikeAGap` shows the rest.

@@ -27,8 +27,12 @@ func newBackupVerifyCommand(flags *backupFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			logs := backups.NewLogReader()
 			results, err := mapSeries(command, backups, func(series archive.Series) verificationResult {
 				verified, err := series.Verify(command.Context())
+				if err == nil && len(verified.Problems) == 0 && len(bundleProblems) == 0 {
+					err = logs.VerifyNewestLog(command.Context(), series)
+				}
 				return verificationResult{newBackupSubject(verified.Name, errors.Join(append(verified.Problems, err)...)), verified.PointCount}
 			})
 			if err != nil {

@@ -27,6 +27,24 @@ type chain struct {
 type chainTable struct {
 	mutex  sync.Mutex
 	byName map[string][]chain
+	// storedMarks has one record of each name that the bucket has, normally the latest.
+	storedMarks map[string]archive.Mark
+}
+
+func (t *chainTable) setStoredMarks(marks map[string]archive.Mark) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.storedMarks == nil {
+		t.storedMarks = map[string]archive.Mark{}
+	}
+	maps.Copy(t.storedMarks, marks)
+}
+
+func (t *chainTable) isKnownToBeStored(name string, mark archive.Mark) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stored, isKnown := t.storedMarks[name]
+	return isKnown && stored == mark
 }
 
 func (t *chainTable) addRecords(name string, records []wire.TimedRecord) {
@@ -122,5 +140,9 @@ func (t *chainTable) deleteChains(idleTime time.Time, isKept map[string]bool) {
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.byName, func(name string, chains []chain) bool {
 		return !isKept[name] && !slices.ContainsFunc(chains, func(other chain) bool { return other.lastTime.After(idleTime) })
+	})
+	maps.DeleteFunc(t.storedMarks, func(name string, _ archive.Mark) bool {
+		_, hasChains := t.byName[name]
+		return !hasChains
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/backup/archive"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func confirmWithNodes(t *testing.T, times ...time.Time) (time.Time, error) {
@@ -79,4 +80,12 @@ func TestRetentionCountsFromTheNewestPointWithoutAnotherClock(t *testing.T) {
 		time.Sleep(retention)
 		expectCutoff(pointTime.Add(archive.MaxClockSkew-retention), ErrUnconfirmedClock)
 	})
+}
+
+// The process cannot tell which side is wrong.
+func TestKnownBugWrongClocksOfTheNodesStopTheBackup(t *testing.T) {
+	t.Parallel()
+	earlier := time.Now().Add(-time.Hour)
+	_, err := confirmWithNodes(t, earlier, earlier, earlier)
+	knownbug.ExpectFailure(t, "a backup in a directory refuses a right clock that most nodes contradict", err)
 }

@@ -289,11 +289,12 @@ func (c *collector) runUploads(ctx context.Context) {
 
 func (c *collector) uploadBundle(ctx context.Context, sealed *bundle) {
 	var runs []archive.Run
+	lastMarks := map[string]archive.Mark{}
 	for _, name := range slices.Sorted(maps.Keys(sealed.runs)) {
 		id := c.archive.GetSeries(name).ID
 		for _, run := range sealed.runs[name] {
-			run.SeriesID = id
-			runs = append(runs, run)
+			run.SeriesID, run.FollowsStored = id, c.chains.isKnownToBeStored(name, archive.GetPreviousMark(&run.Records[0]))
+			runs, lastMarks[name] = append(runs, run), archive.GetMark(run.Records[len(run.Records)-1].Position)
 		}
 	}
 	sealed.runs = nil
@@ -306,6 +307,7 @@ func (c *collector) uploadBundle(ctx context.Context, sealed *bundle) {
 			return
 		}
 	}
+	c.chains.setStoredMarks(lastMarks)
 	c.bundleCount.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

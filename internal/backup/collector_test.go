@@ -255,3 +255,31 @@ func TestClockOfAnotherProcessAntedatesNoRecord(t *testing.T) {
 	require.NoError(t, c.addRecords(&tenant, request, now))
 	require.Equal(t, now.UnixMicro(), c.open.runs[testName][0].Records[0].Time)
 }
+
+func TestLostBundleBeforeAStoredOneIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, isStored := range []bool{false, true} {
+		c, objects := newTestCollector(t)
+		series := c.archive.GetSeries(testName)
+		writer, err := series.OpenWriter(t.Context())
+		require.NoError(t, err)
+		_, err = writer.AddState(t.Context(), testName, emptySource{}, true)
+		require.NoError(t, err)
+		for index, record := range buildRecords(emptySource{}.GetPosition(), 1, 2) {
+			require.NoError(t, c.addRecords(&tenant, &wire.ForwardRecords{Logs: []wire.ForwardedLog{{Name: testName, Records: []wire.TimedRecord{record}}}}, time.Now()))
+			if c.sealBundle(true); isStored || index > 0 {
+				c.uploadBundle(t.Context(), <-c.bundles)
+			} else {
+				<-c.bundles // The service is killed before this upload ends.
+			}
+			for name, err := range objects.ListDirectory(t.Context(), "log", 10) {
+				if require.NoError(t, err); index == 0 {
+					require.NoError(t, objects.DeleteObject(t.Context(), "log/"+name))
+				}
+			}
+		}
+		audit, err := series.NewLogReader().AuditSeries(t.Context(), series, false)
+		require.NoError(t, err)
+		require.Equal(t, isStored, errors.Is(audit.Damage, archive.ErrDamaged))
+	}
+}

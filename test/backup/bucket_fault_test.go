@@ -20,6 +20,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/backup/bucket"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 func (s faultySite) mustRunBackup(subcommand string, arguments ...string) []result {
@@ -77,6 +78,15 @@ func TestUnsupportedBucketIsRefused(t *testing.T) {
 		}
 		s.mustRunBackup("create")
 	}
+}
+
+// Only the order shows that a listing is complete, and which point is the newest.
+func TestKnownBugBucketWithUnsortedListingsIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startFaultySite(t)
+	s.server.setFaults(func(objectRequest) fault { return unsortedListing })
+	_, err := s.tryBackup(s.server.faultyURL, "create")
+	knownbug.ExpectFailure(t, "a bucket with conditional writes is refused for the order of its listings", err)
 }
 
 func TestFalseAbsenceNeitherShortensARestoreNorMisleadsAPrune(t *testing.T) {

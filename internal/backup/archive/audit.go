@@ -73,7 +73,10 @@ func (s *State) FollowDirectories(ctx context.Context) error {
 		return err
 	}
 	s.Position.LSN, s.Position.Checksum, s.Time = finder.mark.LSN, finder.mark.Checksum, finder.getEndTime()
-	return s.checkDamagedObjects(damagedObjects)
+	if err := s.checkDamagedObjects(damagedObjects); err != nil || s.hasSuccessor {
+		return err
+	}
+	return s.checkNextRecord(ctx, hasRunAfter(finder.entries, s.Position.LSN))
 }
 
 // listCost is the number of reads that cost as much as a listing.

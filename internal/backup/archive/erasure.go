@@ -124,7 +124,7 @@ func (s Series) trimSegment(ctx context.Context, segment *logObject, oldest *Man
 			return err
 		}
 		kept := slices.DeleteFunc(records, func(record wire.TimedRecord) bool { return oldest.supersedesRecords(record.LSN, record.Time) })
-		runs, isTrimmed = AppendRuns(runs, Run{SeriesID: s.ID, TimelineID: entry.timelineID, Records: kept}), isTrimmed || len(kept) < len(records)
+		runs, isTrimmed = AppendRuns(runs, Run{SeriesID: s.ID, TimelineID: entry.timelineID, Records: kept, FollowsStored: entry.followsStored && len(kept) == len(records)}), isTrimmed || len(kept) < len(records)
 	}
 	if !isTrimmed {
 		return nil

@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 )
 
 // A log object that is lost together with its marker would look like a gap. So each point says how far
 // the log of its predecessor has reached, and the bucket must have a record at each LSN up to there.
+// After the newest point, a run that follows a stored record shows the same.
 
-// logEnd is the last record that has followed a point without a gap. The zero value says nothing.
+// logEnd is the last record that has followed a point without a gap, or one that the bucket has lost. The zero value says nothing.
 type logEnd struct {
 	lsn uint64
 	// time is in microseconds since the Unix epoch.
@@ -47,6 +49,29 @@ func (r *LogReader) checkLogEnd(ctx context.Context, s Series, afterLSN, lastLSN
 	}
 	return fmt.Errorf("%w: %s has lost the record at LSN %d, of a log that had reached %s",
 		ErrDamaged, s.getKey(logDirectory, ""), coveredLSN+1, FormatTime(time.UnixMicro(end.time)))
+}
+
+// findLostRecord takes the LSN at which the log after point ends. It returns zero unless the bucket has lost the record before the next run.
+func (r *LogReader) findLostRecord(ctx context.Context, s Series, point *Manifest, lastLSN uint64) (lost logEnd, err error) {
+	_, err = r.useLog(ctx, s, &lastLSN, math.MaxInt64, func(entries []runEntry) error {
+		index := slices.IndexFunc(entries, func(entry runEntry) bool { return !point.hasLostRecord(entry.timelineID, entry.lastTime) })
+		if lost = (logEnd{}); index >= 0 && entries[index].previous.LSN > lastLSN && entries[index].followsStored {
+			lost = logEnd{entries[index].previous.LSN, entries[index].firstTime}
+		}
+		return nil
+	})
+	if err != nil || lost == (logEnd{}) {
+		return logEnd{}, err
+	}
+	// A listing is not atomic, so only one that starts after the run has been seen must have its predecessor.
+	if err := s.NewLogReader().checkLogEnd(ctx, s, lost.lsn-1, lost.lsn, lost); !errors.Is(err, ErrDamaged) {
+		return logEnd{}, err
+	}
+	return lost, nil
+}
+
+func hasRunAfter(entries []runEntry, lsn uint64) bool {
+	return len(entries) > 0 && entries[len(entries)-1].previous.LSN > lsn
 }
 
 // verifyLogEnds takes the ascending manifests of s. It returns an error in problems for each whose log has lost an object.

@@ -83,3 +83,54 @@ func TestLostLogObjectOfADeletedDatabaseIsDamage(t *testing.T) {
 		require.Len(f, verification.Problems, 1)
 	})
 }
+
+func (f *logFixture) storeSuccessor(records []wire.TimedRecord) {
+	a := f.series.archive
+	require.NoError(f, a.WriteBundle(f.Context(), a.EncodeBundle(testWriter, AppendRuns(nil, Run{SeriesID: f.series.ID, Records: records, FollowsStored: true}))))
+}
+
+func TestLostLogObjectAfterTheNewestPointIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, isRegrouped := range []bool{false, true} {
+		runLogTest(t, nil, func(f *logFixture) {
+			start, directory := time.Now().Unix(), logDirectory
+			for range 3 {
+				if f.storeSuccessor(f.commitRecords(2)); isRegrouped {
+					require.NoError(f, f.tryRegroup(f.series))
+					directory = f.series.getKey(logDirectory, "")
+				}
+			}
+			f.expectRestore(start+3, start+3)
+			f.loseLogObject(f.listLogKeys(directory)[1])
+			audit, err := f.series.NewLogReader().AuditSeries(f.Context(), f.series, true)
+			require.NoError(f, err)
+			require.ErrorIs(f, audit.Damage, ErrDamaged)
+			require.ErrorIs(f, f.series.NewLogReader().VerifyNewestLog(f.Context(), f.series), ErrDamaged)
+			// The next point keeps the evidence.
+			for range 2 {
+				f.expectRestore(start+1, start+1)
+				f.expectRestore(start+2, start+2)
+				_, err := f.tryRestore(f.series, start+3)
+				require.ErrorIs(f, err, ErrDamaged)
+				require.Zero(f, f.findConfirmedLossTime(f.series))
+			}
+			verification, err := f.series.Verify(f.Context())
+			require.NoError(f, err)
+			require.Len(f, verification.Problems, 1)
+		})
+	}
+}
+
+func TestListingThatMissesAConcurrentBundleShowsNoDamage(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		first := f.commitRecords(1)
+		f.storeSuccessor(f.commitRecords(1))
+		logs := f.series.NewLogReader()
+		_, err := logs.getBundles(f.Context(), nil)
+		require.NoError(f, err)
+		f.storeBundle(first)
+		audit, err := logs.AuditSeries(f.Context(), f.series, false)
+		require.NoError(f, errors.Join(err, audit.Damage))
+	})
+}

@@ -64,6 +64,8 @@ type runEntry struct {
 	databaseSize uint64
 	// offset counts from the end of the directory. recordSize is Run.size.
 	offset, storedSize, recordSize uint32
+	// followsStored is Run.FollowsStored. The directory stores it after all entries.
+	followsStored bool
 
 	object *logObject
 }
@@ -97,6 +99,9 @@ func (d *runDirectory) CodeFields(c *codec.Codec) {
 	codec.CodeSection(c, func() {
 		codec.CodeValues(c, &d.entries)
 		codec.CodeFixed64(c, &d.checksum)
+		for index := range d.entries {
+			codec.CodeBool(c, &d.entries[index].followsStored)
+		}
 	})
 }
 
@@ -120,7 +125,7 @@ func (a *Archive) encodeLogObject(parent string, tag uint64, runs []Run) Bundle 
 		first, last := &run.Records[0], &run.Records[len(run.Records)-1]
 		directory.entries[index] = runEntry{
 			seriesID: run.SeriesID, timelineID: run.TimelineID, previous: GetPreviousMark(first), last: GetMark(last.Position),
-			firstTime: first.Time, lastTime: last.Time, isLate: first.IsLate, databaseSize: last.Size, recordSize: uint32(run.size),
+			firstTime: first.Time, lastTime: last.Time, isLate: first.IsLate, databaseSize: last.Size, recordSize: uint32(run.size), followsStored: run.FollowsStored,
 		}
 		firstTime, lastTime = min(firstTime, first.Time), max(lastTime, last.Time)
 	}

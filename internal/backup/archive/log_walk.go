@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -36,7 +37,9 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 	if s.Position, s.Time = s.manifest.Position, s.manifest.Time; !s.manifest.StartsLog() {
 		return nil
 	}
+	var lastEntries []runEntry
 	damagedObjects, err := s.logs.useLog(ctx, s.series, &s.Position.LSN, s.maxTime, func(entries []runEntry) error {
+		lastEntries = entries
 		return (&logWalk{State: s, visit: visit, unread: entries, branchTimes: map[Mark]int64{}}).visitRecords(ctx)
 	})
 	if err != nil {
@@ -46,7 +49,7 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 		return err
 	}
 	// A prune deletes a point before the log that follows it.
-	lossErr := s.checkNextRecord(ctx)
+	lossErr := s.checkNextRecord(ctx, s.maxTime != math.MaxInt64 || hasRunAfter(lastEntries, s.Position.LSN))
 	if _, err := s.series.ReadManifest(ctx, Point{sequence: s.manifest.sequence}); err != nil {
 		return fmt.Errorf("the restore point may have expired meanwhile: %w", err)
 	}
@@ -54,11 +57,17 @@ func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) err
 }
 
 // checkNextRecord fails if the bucket has lost the record after s.Position, unless the time limit excludes that.
-func (s *State) checkNextRecord(ctx context.Context) error {
+func (s *State) checkNextRecord(ctx context.Context, mayHaveLaterRuns bool) (err error) {
 	if s.maxTime <= s.Time.UnixMicro() {
 		return nil
 	}
-	err := s.logs.checkLogEnd(ctx, s.series, s.Position.LSN, s.Position.LSN+1, s.logEnd)
+	end := s.logEnd
+	if mayHaveLaterRuns && !s.hasSuccessor {
+		if end, err = s.logs.findLostRecord(ctx, s.series, s.manifest, s.Position.LSN); err != nil {
+			return err
+		}
+	}
+	err = s.logs.checkLogEnd(ctx, s.series, s.Position.LSN, s.Position.LSN+1, end)
 	if errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("%w; set --at to at most %s", err, FormatTime(s.Time))
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (w *Writer) FindTip(ctx context.Context, logs *LogReader) (*Tip, error) {
 // findTip follows the runs of s that end before endTime, from point on.
 func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endTime int64) (*Tip, error) {
 	var tip Tip
-	afterLSN := point.Position.LSN
+	afterLSN, hasGap := point.Position.LSN, false
 	damagedObjects, err := r.useLog(ctx, s, &afterLSN, endTime, func(entries []runEntry) error {
 		entries = slices.DeleteFunc(entries, func(entry runEntry) bool {
 			return entry.lastTime >= endTime || point.hasLostRecord(entry.timelineID, entry.lastTime)
@@ -77,7 +78,7 @@ func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endT
 		finder := marks.followToEnd(ctx, &start, entries)
 		tip.state.Position.LSN, tip.state.Position.Checksum, tip.state.Time, tip.forkTime = finder.mark.LSN, finder.mark.Checksum, finder.getEndTime(), marks.findForkTime(ctx, entries)
 		if mark == GetMark(point.Position) {
-			tip.logEnd = logEnd{finder.mark.LSN, finder.maxTime}
+			tip.logEnd, hasGap = logEnd{finder.mark.LSN, finder.maxTime}, hasRunAfter(entries, finder.mark.LSN)
 		}
 		if index := slices.IndexFunc(entries, func(entry runEntry) bool { return entry.last == finder.mark }); index >= 0 {
 			tip.timelineID = entries[index].timelineID
@@ -86,6 +87,13 @@ func (r *LogReader) findTip(ctx context.Context, s Series, point *Manifest, endT
 	})
 	if err != nil {
 		return nil, err
+	}
+	if hasGap {
+		lost, err := r.findLostRecord(ctx, s, point, tip.logEnd.lsn)
+		if err != nil {
+			return nil, err
+		}
+		tip.logEnd = cmp.Or(lost, tip.logEnd)
 	}
 	for _, damaged := range damagedObjects {
 		if lastTime := time.UnixMicro(damaged.lastTime); errors.Is(damaged.err, bucket.ErrUnreadable) && damaged.lastTime >= tip.state.getMinNextTime() && lastTime.After(tip.unreadableTime) {

@@ -194,7 +194,7 @@ func (s *spool) writeSegments(ctx context.Context, series Series) error {
 			if err != nil {
 				return err
 			}
-			runs, maxLSN = AppendRuns(runs, Run{SeriesID: series.ID, TimelineID: entry.timelineID, Records: records}), max(maxLSN, entry.last.LSN)
+			runs, maxLSN = AppendRuns(runs, Run{SeriesID: series.ID, TimelineID: entry.timelineID, Records: records, FollowsStored: entry.followsStored}), max(maxLSN, entry.last.LSN)
 		}
 		if err := s.archive.WriteBundle(ctx, s.archive.encodeLogObject(series.getKey(logDirectory, ""), maxLSN, runs)); err != nil {
 			return err

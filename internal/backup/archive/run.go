@@ -35,14 +35,16 @@ type Run struct {
 	SeriesID   string
 	TimelineID uint64
 	Records    []wire.TimedRecord
-	size       int
+	// FollowsStored says that the bucket had the record before the first one when the run was written.
+	FollowsStored bool
+	size          int
 }
 
 // AppendRuns adds the records of log to runs, which belong to the same series. log need not be consecutive. The result shares its payloads.
 func AppendRuns(runs []Run, log Run) []Run {
-	for _, record := range log.Records {
+	for index, record := range log.Records {
 		if len(runs) == 0 || !runs[len(runs)-1].tryAppendRecord(record, log.TimelineID) {
-			runs = append(runs, Run{log.SeriesID, log.TimelineID, []wire.TimedRecord{record}, record.EstimateSize()})
+			runs = append(runs, Run{log.SeriesID, log.TimelineID, []wire.TimedRecord{record}, log.FollowsStored && index == 0, record.EstimateSize()})
 		}
 	}
 	return runs

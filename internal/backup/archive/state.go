@@ -26,6 +26,8 @@ type State struct {
 	manifest *Manifest
 	maxTime  int64
 	logEnd   logEnd
+	// hasSuccessor says that an intact manifest follows, so that logEnd is final.
+	hasSuccessor bool
 }
 
 // FindState returns the last state of s at or before limit, or the newest one if limit is nil. It wraps ErrNoPoint if there never was such a state.
@@ -47,7 +49,7 @@ func (r *LogReader) FindState(ctx context.Context, s Series, limit *time.Time) (
 		if ignoreDamage(err) != nil {
 			return nil, err
 		}
-		state.logEnd = manifest.getLogEnd(successor)
+		state.logEnd, state.hasSuccessor = manifest.getLogEnd(successor), successor != nil
 	}
 	return state, nil
 }

@@ -70,6 +70,16 @@ func (s Series) Verify(ctx context.Context) (result Verification, err error) {
 	return result, err
 }
 
+// VerifyNewestLog finds what Series.Verify cannot: an object after the newest point that is lost together with its marker.
+func (r *LogReader) VerifyNewestLog(ctx context.Context, s Series) error {
+	audit, err := r.AuditSeries(ctx, s, false)
+	// Series.Verify checks the points, which a concurrent prune can delete.
+	if errors.Is(err, ErrConflict) || audit.NeedsBase {
+		return nil
+	}
+	return cmp.Or(err, audit.Damage)
+}
+
 // VerifyBundles returns an error in problems for each damaged bundle. err means that the check is incomplete.
 // It precedes Series.Verify, because a regrouping moves records to the series.
 func (a *Archive) VerifyBundles(ctx context.Context) (problems []error, err error) {
