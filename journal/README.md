@@ -117,6 +117,8 @@ Each page records one decision or bug: the problem, the options, the measurement
 
 - [Groups still wait after separate `abandon` commands](bug-abandon-commands-do-not-add-up.md)
 - [A commit was read as absent, and appeared later](bug-abandoned-commit-appears-later.md)
+- [A Go open took a database after its context had ended](bug-abandoned-open-takes-database.md)
+- [A short outage ended a Go program with `thread exhaustion`](bug-abandoned-opens-exhaust-threads.md)
 - [Under an address space limit, the agent refused its third worker](bug-agent-address-space.md)
 - [Calls beside a stopped or restarted agent outlasted their timeouts](bug-agent-calls-exceed-timeouts.md)
 - [The agent took a lost database back, or ignored `takeover=1`](bug-agent-forgets-lost-takeover.md)
@@ -282,6 +284,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [In WAL mode, a new connection waited for a whole commit](bug-new-reader-waits-for-sole-writer.md)
 - [Three forms of `node:sqlite` still reported success for a failed commit](bug-node-closes-hide-failed-commits.md)
 - [Concurrent large commits take a node beyond its documented memory (open)](bug-node-memory-under-large-commits.md)
+- [Node.js crashed or kept a worker that was terminated within an open](bug-node-worker-termination.md)
 - [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
 - [Three members in one rack committed nothing](bug-one-rack-commits-nothing.md)
 - [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
@@ -301,6 +304,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One certificate took all pins of a node](bug-pins-of-one-certificate.md)
 - [Readers' pins made commits fail for space](bug-pins-outrank-writes.md)
 - [The planner waited for nodes that could never finish](bug-planner-has-no-way-out.md)
+- [A pool lent a connection with an open transaction](bug-pool-lends-open-transaction.md)
 - [An owner or a reader continued a history that a restore of all servers had lost](bug-process-continues-lost-history.md)
 - [A running process kept its newer map after a restore of all servers](bug-process-keeps-map-after-restore.md)
 - [Python reported success for a commit that another statement deferred](bug-python-defers-commits.md)
@@ -309,6 +313,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Python raised `SQLITE_IOERR` for a write that was stored](bug-python-raises-for-restarted-write.md)
 - [Python reported autocommit mode beside an open transaction](bug-python-setter-hides-open-transaction.md)
 - [Python's wrappers crashed an embedding program, and missed failed commits](bug-python-wrappers-crash-and-gaps.md)
+- [The first open with reacquire=1 waits for a running commit](bug-reacquiring-open-waits-for-commit.md)
 - [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
 - [A `mode=ro` open discarded the cached blocks of a closed database](bug-reader-discards-cached-blocks.md)
@@ -334,6 +339,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [`restore-map` took the map of a node that had missed a restore](bug-restore-map-takes-lost-history.md)
 - [Restored disks hid commits](bug-restored-disks-hide-commits.md)
 - [A node that resumed from a memory snapshot voted without a catch-up](bug-resumed-node-votes.md)
+- [The agent's lease refused a command after the last close](bug-retained-lease-refuses-open.md)
 - [A retired node that booted again made intact databases refuse every open](bug-retired-node-returns.md)
 - [Retiring a node discarded the last copy of acknowledged commits](bug-retirement-discards-last-copy.md)
 - [A node that had missed a restore replaced later commits](bug-returning-node-overrides-restored-cluster.md)

@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -118,6 +119,23 @@ func TestKnownBugNewSizeLimitFailsReadsBesideCursor(t *testing.T) {
 	err := command.Wait()
 	require.Regexp(t, "^INSERT SQLITE_FULL;", output.String())
 	knownbug.ExpectFailure(t, "a write beyond a new size limit fails the reads beside an open cursor", err)
+}
+
+func TestKnownBugReacquiringOpenWaitsForCommit(t *testing.T) {
+	t.Parallel()
+	g := startGrowingCommit(t)
+	read := newDriverExecutor(t, g.configPath, g.database+"?reacquire=1").startCall(countItems)
+	var violation error
+	select {
+	case <-read.finished:
+	case <-time.After(time.Second):
+		violation = errors.New("the open has no result after 1 s")
+	}
+	g.releaseRecords()
+	executor(g.commits[0].waitForResult).expectOutput(t, "")
+	_, err := read.waitForResult()
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "the first open with reacquire=1 waits for a running commit", violation)
 }
 
 func TestKnownBugDataVersionReflectsPendingCommit(t *testing.T) {
