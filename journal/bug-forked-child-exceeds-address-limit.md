@@ -14,6 +14,7 @@ The runtime does not publish its reservations, but it maps them through the C li
 ## What remains
 
 The child keeps about 500 MiB of its parent's runtime: the heap, the block cache, static data and thread stacks. Inherited connections point into the first three, so they were not unmapped.
+The child's open now fails at 2,048 MiB, and works at 2,150 MiB.
 The cause in `picket_last_error()` named only descriptors, `memfd_create` and `/proc`. It now names the address space too.
 
 ## Tests

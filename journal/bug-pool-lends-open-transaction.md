@@ -38,7 +38,8 @@ Other pools of Java are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`
 ## Cost
 
 A transaction can no longer span requests or `sql.Conn`s, nor borrowers of HikariCP if the first has run more than its `BEGIN`. Its later writes commit alone, and its `COMMIT` fails.
-Each Java transaction walks the stack once, or twice if SQL has begun it. This was not timed. Each PHP connection gains an SQL function, whose destructor reports the close.
+In Java, a transaction that SQL begins walks the stack: with one query it took 540 µs instead of 16 µs, in one run of 10,000 on a loaded machine. The first version did that for the transactions of `setAutoCommit` too, which took 618 µs. They now take 20 µs instead of 19 µs.
+Each PHP connection gains an SQL function, whose destructor reports the close.
 
 ## Tests
 

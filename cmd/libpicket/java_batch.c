@@ -14,6 +14,7 @@
 
 #include "caller.h"
 #include "connection.h"
+#include "connector.h"
 #include "failure.h"
 #include "java_pool.h"
 #include "jni_calls.h"
@@ -98,7 +99,9 @@ static int execute_batch(jni_interface environment, void *database, void *sql) {
         return ABI_ERROR;
     }
     bool was_autocommit = connection != NULL && sqlite.get_autocommit(connection);
+    bool was_in_batch = picket_swap_thread_flag(true);
     int code = wrapped->exec(environment, database, sql);
+    picket_swap_thread_flag(was_in_batch);
     if (has_exception(environment)) {
         picket_record_borrower_work(connection);
     }

@@ -24,7 +24,7 @@
 typedef struct open_transaction {
     sqlite3 *connection;
     void *proxy; // A global reference. It is NULL unless the rule applies.
-    bool has_work;
+    bool has_work, has_searched_stack;
     LIST_ENTRY(open_transaction) link;
 } open_transaction;
 
@@ -112,41 +112,53 @@ static void *create_proxy_reference(void) {
     return reference;
 }
 
-// In autocommit mode, sqlite-jdbc runs this statement and a COMMIT after each other one.
-static bool is_repeated_begin(const abi_function *slots, void *statement) {
-    enum { STMTSTATUS_RUN = 6 };
-    const char *sql = ((const char *(*)(void *))slots[SLOT_sql])(statement);
-    return sql != NULL && strcmp(sql, "begin;") == 0 &&
-           ((int (*)(void *, int, int))slots[SLOT_stmt_status])(statement, STMTSTATUS_RUN, 0) > 1;
-}
-
-static void add_transaction(sqlite3 *connection) {
+// Returns NULL without memory.
+static open_transaction *add_transaction(sqlite3 *connection) {
     open_transaction *transaction = malloc(sizeof *transaction);
     if (transaction != NULL) {
-        *transaction = (open_transaction){
-            .connection = connection,
-            .proxy = picket_has_java_transaction() ? NULL : create_proxy_reference()};
+        *transaction = (open_transaction){.connection = connection};
         pthread_mutex_lock(&mutex);
         LIST_INSERT_HEAD(&transactions, transaction, link);
         transaction_count++;
         pthread_mutex_unlock(&mutex);
     }
+    return transaction;
+}
+
+// A search of the stack is slow, so the connector's own transactions get none. They begin with one
+// of these texts, outside sqlite3_exec. If the program has used such a text in autocommit mode,
+// the connector's own "begin;" follows it, and fails.
+static bool shows_program_transaction(const char *sql, bool is_first_statement) {
+    if (!is_first_statement) {
+        return strcmp(sql, "begin;") == 0;
+    }
+    bool is_in_batch = picket_swap_thread_flag(false);
+    picket_swap_thread_flag(is_in_batch);
+    return is_in_batch || (strcmp(sql, "begin;") != 0 && strcmp(sql, "begin immediate;") != 0 &&
+                           strcmp(sql, "begin exclusive;") != 0);
 }
 
 void picket_record_borrower(const abi_function *slots, void *statement) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     sqlite3 *connection = picket_get_connection(slots, statement);
+    const char *sql = sqlite.sql(statement);
     if (sqlite.get_autocommit(connection)) {
         picket_forget_borrower(connection);
         return;
     }
-    if (!is_repeated_begin(slots, statement) && find_transaction(connection) == NULL &&
-        picket_has_database(connection, slots)) {
-        add_transaction(connection);
+    open_transaction *transaction = find_transaction(connection);
+    bool is_first_statement = transaction == NULL;
+    if (is_first_statement && picket_has_database(connection, slots)) {
+        transaction = add_transaction(connection);
     }
-    picket_statement_kind kind = picket_classify_statement(sqlite.sql(statement));
-    if (kind != STATEMENT_BEGIN && kind != STATEMENT_SAVEPOINT) {
-        picket_record_borrower_work(connection);
+    if (transaction == NULL || sql == NULL) {
+        return;
+    }
+    picket_statement_kind kind = picket_classify_statement(sql);
+    transaction->has_work |= kind != STATEMENT_BEGIN && kind != STATEMENT_SAVEPOINT;
+    if (!transaction->has_searched_stack && shows_program_transaction(sql, is_first_statement)) {
+        transaction->has_searched_stack = true;
+        transaction->proxy = picket_has_java_transaction() ? NULL : create_proxy_reference();
     }
 }
 

@@ -9,7 +9,8 @@
 
 #pragma GCC visibility push(hidden)
 
-// Follows each statement. It records the borrower that has begun the open transaction.
+// Follows each statement. It records the borrower that has begun the open transaction. The
+// flag of picket_swap_thread_flag says that the statement is part of a batch.
 void picket_record_borrower(const abi_function *slots, void *statement);
 
 // Follows a failed call, whose statement may not have started.

@@ -136,7 +136,6 @@ enum {
     SLOT_create_function_v2 = 162,
     SLOT_db_mutex = 164,
     SLOT_log = 167,
-    SLOT_stmt_status = 170,
     SLOT_db_filename = 180,
     SLOT_db_readonly = 181,
     SLOT_db_release_memory = 182,

@@ -171,6 +171,8 @@ public class Outages {
                     checkAutocommitWrite(pool, other);
                 }
             }
+            runAsBorrower(pool, "begin;" + insert);
+            checkAutocommitWrite(pool, other);
             runAsBorrower(pool, "SAVEPOINT batch; " + insert);
             try (var connection = pool.getConnection()) {
                 connection.setAutoCommit(false);
