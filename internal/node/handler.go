@@ -33,7 +33,7 @@ type call struct {
 // HandleRequest implements transport.Handler.
 func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, responder transport.Responder) {
 	c := &call{node: n, responder: responder, request: request, startUptime: time.Since(n.startTime)}
-	if n.counters.receivedRequests.Add(1); c.IsAbandoned() {
+	if n.counters.receivedRequests.Add(1); c.IsAbandoned() || transport.ExceedsWriteBudget(responder) {
 		c.dropRequest()
 		return
 	}

@@ -31,3 +31,25 @@ func IsDelivered(client *Client) bool {
 	}
 	return true
 }
+
+// The limits of a server's unanswered chunks and parts, in bytes.
+const MaxChunkBudgetSize, MaxPartBudgetSize = maxChunkBudgetSize, maxPartBudgetSize
+
+// CountWaitingWrites returns the number of frames that wait for a write budget of server.
+func CountWaitingWrites(server *Server) (count int) {
+	for _, budget := range []*writeBudget{&server.writeBudgets.chunks, &server.writeBudgets.parts} {
+		budget.mutex.Lock()
+		count += len(budget.waiting)
+		budget.mutex.Unlock()
+	}
+	return count
+}
+
+// SetMaxWriteWait sets the time after which a frame exceeds either write budget of server.
+func SetMaxWriteWait(server *Server, maxWait time.Duration) {
+	for _, budget := range []*writeBudget{&server.writeBudgets.chunks, &server.writeBudgets.parts} {
+		budget.mutex.Lock()
+		budget.maxWait = maxWait
+		budget.mutex.Unlock()
+	}
+}

@@ -100,7 +100,7 @@ var errAwaitsMemory = errors.New("the frame waits for memory")
 type payloadAccount interface {
 	// reservePayload precedes the allocation of a large payload. After false, the stream's
 	// owner is saturated until another call would succeed.
-	reservePayload(size int) bool
+	reservePayload(size int, messageType wire.Type) bool
 	// chargePayload records the allocation for a small payload that is incomplete.
 	chargePayload(size int)
 	// releasePayload follows either call when the payload is complete.
@@ -110,22 +110,29 @@ type payloadAccount interface {
 // frameReader parses frames from a non-blocking source.
 type frameReader struct {
 	// account is nil on a client, whose own requests bound the replies.
-	account      payloadAccount
-	header       [frameHeaderSize]byte
+	account payloadAccount
+	// header also has the first byte of a large payload, which is the type of a request.
+	header       [frameHeaderSize + 1]byte
 	headerOffset int
 	// partialPayload is the received prefix of a payload. Its capacity is the payload's size.
 	partialPayload []byte
 }
 
+// readHeader fills the first size bytes of header.
+func (r *frameReader) readHeader(source io.Reader, size int) error {
+	if r.headerOffset >= size {
+		return nil
+	}
+	readSize, err := io.ReadFull(source, r.header[r.headerOffset:size])
+	r.headerOffset += readSize
+	return err
+}
+
 // readFrame returns the next frame, in scratch if it fits and arrives whole.
 // After an error from source, the next call resumes the incomplete frame.
 func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error) {
-	if r.headerOffset < frameHeaderSize {
-		size, err := io.ReadFull(source, r.header[r.headerOffset:])
-		r.headerOffset += size
-		if err != nil {
-			return frame{}, err
-		}
+	if err := r.readHeader(source, frameHeaderSize); err != nil {
+		return frame{}, err
 	}
 	payloadSize := int(binary.LittleEndian.Uint32(r.header[:]))
 	result := frame{requestID: binary.LittleEndian.Uint64(r.header[requestIDOffset:]), payload: r.partialPayload}
@@ -135,10 +142,14 @@ func (r *frameReader) readFrame(source io.Reader, scratch []byte) (frame, error)
 	case result.payload != nil:
 	case payloadSize <= len(scratch):
 		result.payload, result.aliasesScratch = scratch[:0], true
-	case r.account != nil && !r.account.reservePayload(payloadSize):
-		return frame{}, errAwaitsMemory
 	default:
-		result.payload = make([]byte, 0, payloadSize)
+		if err := r.readHeader(source, len(r.header)); err != nil {
+			return frame{}, err
+		}
+		if r.account != nil && !r.account.reservePayload(payloadSize, wire.Type(r.header[frameHeaderSize])) {
+			return frame{}, errAwaitsMemory
+		}
+		result.payload = append(make([]byte, 0, payloadSize), r.header[frameHeaderSize])
 	}
 	size, err := io.ReadFull(source, result.payload[len(result.payload):payloadSize])
 	result.payload = result.payload[: len(result.payload)+size : payloadSize]

@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync"
 	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
@@ -60,9 +62,26 @@ type frameAccount struct {
 	*frameBudget
 	connection          *serverConnection
 	isWaiting, isClosed bool
+	// admission is that of the current frame, or nil if it needs none. stream.readMutex guards it.
+	admission *writeAdmission
 }
 
-func (a *frameAccount) reservePayload(size int) bool {
+// admitWrite precedes the reservation, which would otherwise delay other kinds of request.
+func (a *frameAccount) admitWrite(size int, messageType wire.Type) bool {
+	if budget := a.connection.server.writeBudgets.findBudget(messageType); budget != nil && a.admission == nil {
+		a.admission = budget.requestAdmission(a.connection, size)
+	}
+	if a.admission == nil || !a.admission.isPending() {
+		return true
+	}
+	a.chargePayload(len(a.connection.socket.input))
+	return false
+}
+
+func (a *frameAccount) reservePayload(size int, messageType wire.Type) bool {
+	if !a.admitWrite(size, messageType) {
+		return false
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.reservations[a.connection] != nil {

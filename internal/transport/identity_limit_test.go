@@ -1,15 +1,12 @@
 package transport_test
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/pumice-fleetworks/picket/internal/transport"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // The limit applies to the whole process, so the caller is not parallel.
@@ -63,33 +60,4 @@ func TestConnectionsOfOneIdentityLeaveDescriptors(t *testing.T) {
 	for range descriptorLimit / 2 {
 		require.NoError(t, f.callServer(f.createClientWithTLS(nodeTLS), endpoint), "a server has no limit")
 	}
-}
-
-// docs/operations.md allows 256 MiB for all connections and buffers of a node.
-func TestUnansweredRequestsTakeBoundedMemory(t *testing.T) {
-	const maxHeldMiB, connectionCount, requestCount = 256, 11, 24
-	f := newFixture(t)
-	handler, requests := newHoldingHandler()
-	_, endpoint := f.startServer(handler)
-	tlsConfig, request := f.createTLS(clientPeer), createChunk(1<<20, 1)
-	heldMiB := 0
-	for range connectionCount {
-		client := f.createClientWithTLS(tlsConfig)
-		client.SetCallTimeout(time.Hour)
-		for range requestCount {
-			select {
-			case err := <-startCall(client, endpoint, transport.ClassBulk, request):
-				require.Error(t, err, "the handler answers no request")
-			case <-requests:
-				heldMiB++
-			case <-time.After(testTimeout):
-				t.Fatalf("the server neither handles nor refuses a request after %d MiB", heldMiB)
-			}
-		}
-	}
-	var violation error
-	if heldMiB > maxHeldMiB {
-		violation = fmt.Errorf("the handler holds %d MiB of one identity's requests, expected at most %d", heldMiB, maxHeldMiB)
-	}
-	knownbug.ExpectFailure(t, "unanswered requests are bounded only per connection", violation)
 }

@@ -31,9 +31,10 @@ type Server struct {
 	logLimiter *rate.Limiter
 	classes    [ClassCount]*classGroup
 
-	revocations RevocationList
-	handshakes  *evictionSet[handshakeSource, net.Conn]
-	frameBudget *frameBudget
+	revocations  RevocationList
+	handshakes   *evictionSet[handshakeSource, net.Conn]
+	frameBudget  *frameBudget
+	writeBudgets *writeBudgets
 	// clientConnections counts the connections of RoleClient by identity.
 	clientConnections *quota.Pool[string]
 	// probeLimiter spaces the calls of closeDeadConnections.
@@ -53,13 +54,14 @@ type Server struct {
 // NewServer returns a server that authenticates with tlsConfig. logger may be nil.
 func NewServer(tlsConfig *tls.Config, handler Handler, logger *slog.Logger) *Server {
 	s := &Server{
-		tlsConfig:   restrictTLSConfig(tlsConfig),
-		handler:     handler,
-		logger:      cmp.Or(logger, slog.New(slog.DiscardHandler)),
-		logLimiter:  rate.NewLimiter(1, 10),
-		revocations: noRevocations{},
-		handshakes:  newEvictionSet[handshakeSource, net.Conn](getHandshakeLimit()),
-		frameBudget: newFrameBudget(),
+		tlsConfig:    restrictTLSConfig(tlsConfig),
+		handler:      handler,
+		logger:       cmp.Or(logger, slog.New(slog.DiscardHandler)),
+		logLimiter:   rate.NewLimiter(1, 10),
+		revocations:  noRevocations{},
+		handshakes:   newEvictionSet[handshakeSource, net.Conn](getHandshakeLimit()),
+		frameBudget:  newFrameBudget(),
+		writeBudgets: newWriteBudgets(),
 
 		clientConnections: quota.NewPool[string](getClientConnectionLimit()),
 		probeLimiter:      rate.Sometimes{Interval: acknowledgementTimeout},

@@ -47,10 +47,12 @@ func (c *serverConnection) handleFrame(received frame) error {
 	// A message starts with its type.
 	isTransient := len(received.payload) > 0 && wire.IsTransient(wire.Type(received.payload[0]))
 	call := &serverCall{connection: c, requestID: received.requestID, size: int64(len(received.payload))}
+	call.admission, c.account.admission = c.account.admission, nil
 	if err := received.decodePayload(&call.request, c.version, isTransient); err != nil {
 		c.rejectRequest(received.requestID, fmt.Errorf("%w: %w", wire.StatusInvalid, c.explainMalformed("server", err)))
 		return nil
 	}
+	call.admission.startRequest()
 	c.activeCount.Add(1)
 	c.activeSize.Add(call.size)
 	body := call.request.Body
@@ -100,6 +102,8 @@ type serverCall struct {
 	connection *serverConnection
 	requestID  uint64
 	size       int64
+	// admission is nil unless the request counts in a writeBudget.
+	admission *writeAdmission
 	// request is the target of decoding, which would otherwise be a second allocation.
 	request wire.Request
 }
@@ -109,6 +113,7 @@ func (c *serverCall) QueueReply(reply *wire.Reply) {
 	c.connection.queueReply(c.requestID, reply)
 	c.connection.activeSize.Add(-c.size)
 	c.connection.activeCount.Add(-1)
+	c.admission.finishRequest()
 }
 
 // GetTrafficClass implements Responder.

@@ -12,6 +12,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// maxChunkAppendCount bounds the chunks that have an encoded copy while they wait for the log.
+const maxChunkAppendCount = 4
+
 type indexedChunk struct {
 	location wal.Location
 	// sequence is that of the chunk log.
@@ -48,7 +51,9 @@ func (d *Database) putChunk(id wire.ChunkID, payload []byte, appendBytes appendF
 	stateSequence, chunkSequence, isNeeded, err := d.admitChunk(id, nil)
 	if err == nil && isNeeded {
 		var chunk indexedChunk
-		if chunk.location, chunk.sequence, err = s.appendEntry(e, appendBytes); err != nil {
+		s.chunkAppendSlots <- struct{}{}
+		chunk.location, chunk.sequence, err = s.appendEntry(e, appendBytes)
+		if <-s.chunkAppendSlots; err != nil {
 			return err
 		}
 		stateSequence, chunkSequence, isNeeded, err = d.admitChunk(id, &chunk)

@@ -19,6 +19,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 		groups: make(map[placement.GroupIndex]*groupState),
 	}
 	s.history.beginWrite = options.BeginWrite
+	s.chunkAppendSlots = make(chan struct{}, maxChunkAppendCount)
 	s.encoders.New = func() any { return &encoder{} }
 	logOptions := wal.Options{
 		SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError,

@@ -57,6 +57,7 @@ type Store struct {
 	commitLog, chunkLog *wal.Log
 	logger              *slog.Logger
 	encoders            sync.Pool
+	chunkAppendSlots    chan struct{}
 	corruptEntryCount   atomic.Uint64
 	history             historyState
 
