@@ -202,7 +202,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 		return fmt.Errorf("open the file of %v: %w", shard.key, wrapDiskError(err))
 	}
 	defer file.closeFile()
-	if err := s.noteTruncation(shard, file, state.getOwnExtent()); err != nil {
+	if err := s.noteTruncation(shard, file, min(state.getOwnExtent(), end)); err != nil {
 		return err
 	}
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)

@@ -4,6 +4,7 @@ import "errors"
 
 // noteTruncation records that file ends before the slot extent. A
 // write can extend the file again, after which only the checksums reveal the lost blocks.
+// extent excludes the slots that the shard no longer needs, because a fold truncates the file before it logs the new FileExtent.
 func (s *Store) noteTruncation(shard *shard, file *shardFile, extent slot) error {
 	size, err := file.GetSize()
 	if err != nil {

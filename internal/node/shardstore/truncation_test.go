@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
 func (r *replica) requireTruncation(expected bool) {
@@ -37,4 +38,18 @@ func TestInspectionEmptiesReplicaWithInvalidHeader(t *testing.T) {
 	require.NoError(t, r.fileSystem.FlipBit(path, 0))
 	r.requireTruncation(false)
 	require.Zero(t, r.getState().AppliedLSN)
+}
+
+func TestCrashDuringFoldOfShrunkShardIsNoTruncation(t *testing.T) {
+	for index, hasCrashed := 0, true; hasCrashed; index++ {
+		r, history := createReplica(t, 96)
+		require.NoError(t, r.FoldAll())
+		history.Commit(24)
+		require.NoError(t, history.WriteBatch(r.Store, 1))
+		var fileSystem *memdisk.FileSystem
+		fileSystem, hasCrashed = memdisk.Injector{Stop: (*memdisk.FileSystem).Crash}.RunWithFault(r.fileSystem, index, func() { _ = r.FoldAll() })
+		r.restartOn(fileSystem)
+		r.requireTruncation(false)
+		require.NoError(t, history.VerifyCurrent(r.Store))
+	}
 }

@@ -58,7 +58,7 @@ func (s *Store) identifyFiles(shard *shard) error {
 			return err
 		}
 		defer file.closeFile()
-		if err := s.noteTruncation(shard, file, shard.header.getOwnExtent()); err != nil {
+		if err := s.noteTruncation(shard, file, min(shard.header.getOwnExtent(), shard.extent)); err != nil {
 			return err
 		}
 		if err := s.inspectFrozenFiles(shard); err != nil {
