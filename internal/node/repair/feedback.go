@@ -14,8 +14,8 @@ import (
 
 const (
 	// The share is the mean number of pages in progress beside commits; see journal/rebuilds.md.
-	// minShare lets a rebuild end on a machine where any repair raises the latency.
-	minShare     = 1.0 / 16
+	// minShare lets a rebuild end on a machine where any repair raises the latency. It gives an eighth of the time, including the pauses.
+	minShare     = 1.0 / 8 / activeFraction
 	initialShare = 1.0 / 4
 	maxShare     = workersPerQueue
 	// Each comparison multiplies the share by one of these.
@@ -31,6 +31,7 @@ const (
 	feedbackPeriod = 467 * time.Millisecond
 	pauseDuration  = 80 * time.Millisecond
 	drainDuration  = 20 * time.Millisecond
+	activeFraction = float64(feedbackPeriod-pauseDuration) / float64(feedbackPeriod)
 	// A comparison needs minSampleCount requests on each side.
 	minSampleCount = 100
 	// A window has pausesPerWindow pauses, and so is as long as the rest of a period. The baseline is the median of the latest

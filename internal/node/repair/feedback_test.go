@@ -25,10 +25,15 @@ func (n neighborNetwork) Send(_ transport.Endpoint, _ transport.TrafficClass, _ 
 	completion.Complete(&wire.Reply{RecordRate: 1, Body: &wire.Latencies{Appends: n.appends.GetDistribution()}}, nil)
 }
 
+const pageTime, feedbackTestDuration = 4 * time.Millisecond, 20 * time.Second
+
 // measureFeedback runs pages of 4 ms beside a neighbor's requests, whose latency depends on the pages in progress.
 // It returns the mean number of those pages, and the mean latency.
 func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
-	const pageTime, duration = 4 * time.Millisecond, 20 * time.Second
+	return measureFeedbackWithPageSize(t, 4*minBulkSize, computeLatency)
+}
+
+func measureFeedbackWithPageSize(t *testing.T, pageSize int, computeLatency func(int64, time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var appends latency.Histogram
 		var runningCount, finishedCount atomic.Int64
@@ -38,14 +43,14 @@ func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed 
 		shared := New(Options{
 			NodeID: 1, Network: neighborNetwork{&appends}, IsServingCommits: func() bool { return false }, GetMap: func() *placement.Map { return clusterMap },
 		}).feedback
-		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		ctx, cancel := context.WithTimeout(t.Context(), feedbackTestDuration)
 		defer cancel()
 		var goroutines sync.WaitGroup
 		goroutines.Go(func() { shared.runMeasurements(ctx) })
 		pageThrottle, storePage := newThrottle(shared, math.MaxInt), func() (int, error) {
 			runningCount.Add(1)
 			defer runningCount.Add(-1)
-			return 4 * minBulkSize, clock.Sleep(ctx, pageTime)
+			return pageSize, clock.Sleep(ctx, pageTime)
 		}
 		for range workersPerQueue {
 			goroutines.Go(func() {
@@ -59,7 +64,7 @@ func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed 
 		}
 		goroutines.Wait()
 		total := appends.GetDistribution()
-		meanPageCount, meanLatency = float64(finishedCount.Load())*pageTime.Seconds()/duration.Seconds(), total.Sum/time.Duration(total.CountSamples())
+		meanPageCount, meanLatency = float64(finishedCount.Load())*pageTime.Seconds()/feedbackTestDuration.Seconds(), total.Sum/time.Duration(total.CountSamples())
 	})
 	return meanPageCount, meanLatency
 }
@@ -85,6 +90,15 @@ func TestRepairKeepsMinShareIfEveryPageRaisesLatency(t *testing.T) {
 		return time.Duration(1+10*pageCount) * time.Millisecond
 	})
 	require.InEpsilon(t, minShare, pageCount, 0.3)
+	require.GreaterOrEqual(t, pageCount, 1.0/8)
+}
+
+func TestRepairKeepsMinRateInSpiteOfPauses(t *testing.T) {
+	const pageSize = 32 << 10
+	pageCount, _ := measureFeedbackWithPageSize(t, pageSize, func(pageCount int64, _ time.Duration) time.Duration {
+		return time.Duration(1+10*pageCount) * time.Millisecond
+	})
+	require.GreaterOrEqual(t, pageCount/pageTime.Seconds()*pageSize, float64(minRate))
 }
 
 // More than one page builds a queue that takes many pauses to drain.

@@ -65,7 +65,7 @@ func (t *throttle) reservePage(ctx context.Context) (reserved time.Duration, err
 }
 
 // finishPage replaces the reserved interval with that of a page of size bytes, on which the node has worked for workTime.
-// The share delays no page beyond its time at minRate. A page without bytes counts as one of minBulkSize.
+// The share delays no page beyond its time at minRate, less the pauses. A page without bytes counts as one of minBulkSize.
 func (t *throttle) finishPage(reserved time.Duration, size int, workTime time.Duration) {
 	interval := time.Duration(size) * time.Second / time.Duration(t.bytesPerSecond)
 	if t.firstPass != nil && interval > 0 {
@@ -73,7 +73,8 @@ func (t *throttle) finishPage(reserved time.Duration, size int, workTime time.Du
 	}
 	t.feedback.workTime.Add(int64(workTime))
 	if share, isLimited := t.feedback.getShare(); isLimited {
-		interval = max(interval, min(time.Duration(float64(workTime)/max(share, t.minShare)), time.Duration(cmp.Or(size, minBulkSize))*time.Second/minRate))
+		maxSeconds := float64(cmp.Or(size, minBulkSize)) / minRate * activeFraction
+		interval = max(interval, time.Duration(min(float64(workTime)/max(share, t.minShare), maxSeconds*float64(time.Second))))
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
