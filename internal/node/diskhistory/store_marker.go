@@ -22,8 +22,10 @@ import (
 const (
 	markerPrefix = "recovery-"
 	markerFormat = markerPrefix + "%016x-%016x"
-	// markedDirectoryName is an empty directory beside a marker. It tells a store that has lost its marker from one of an earlier release.
+	// markedDirectoryName is a directory beside a marker. It tells a store that has lost its marker from one of an earlier release.
 	markedDirectoryName = markerPrefix + "marked"
+	// markedEntryName is a directory in that one. Release 0.2.1 removes every unknown file and empty directory of shards/files/.
+	markedEntryName = "entry"
 )
 
 const mixedDirectoryAdvice = "restore the whole directory, or start the node on an empty one"
@@ -102,7 +104,7 @@ func (s *storeDirectory) storeMarker(fileSystem disk.FileSystem, name string) er
 	if err := renameMarkers(fileSystem, s.path, &s.markerNames, name); err != nil {
 		return err
 	}
-	return cmp.Or(fileSystem.SyncDirectory(s.path), fileSystem.CreateDirectory(path.Join(s.path, markedDirectoryName)))
+	return cmp.Or(fileSystem.SyncDirectory(s.path), fileSystem.CreateDirectory(path.Join(s.path, markedDirectoryName, markedEntryName)))
 }
 
 func (t *Tracker) storeMarkers(previousID, nextID uint64) error {

@@ -2,12 +2,14 @@ package diskhistory
 
 import (
 	"fmt"
+	"os"
 	"path"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
@@ -69,4 +71,22 @@ func TestInterruptedRecoveriesCauseNoRefusal(t *testing.T) {
 			require.True(t, hasCrash || actual == 2)
 		}
 	}
+}
+
+// The start of release 0.2.1 calls os.Remove for each name in shards/files/ that no shard has.
+func TestDirectoryOpensAfterStartOfRelease021(t *testing.T) {
+	directoryPath := t.TempDir()
+	fileSystem, err := disk.OpenDirectory(directoryPath)
+	require.NoError(t, err)
+	_, err = OpenTracker(fileSystem, initialRecoveryID)
+	require.NoError(t, err)
+	names, err := fileSystem.ListDirectory("shards/files")
+	require.NoError(t, err)
+	for _, name := range names {
+		_ = fileSystem.RemoveFile(path.Join("shards/files", name))
+	}
+	require.NoError(t, os.WriteFile(path.Join(directoryPath, "shards/files/data"), nil, 0o600))
+	tracker, err := OpenTracker(fileSystem, initialRecoveryID+1)
+	require.NoError(t, err)
+	require.EqualValues(t, initialRecoveryID, tracker.GetRecoveryID())
 }
