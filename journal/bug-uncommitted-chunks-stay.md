@@ -15,4 +15,7 @@ A barrier that a returning owner adopts as its own would avoid the cost below. I
 **Cost.** One record and one checkpoint after such a rollback, and 8 bytes for each entry of a list of locks. The nodes cannot tell a killed owner from one that is paused, cut off, or idle after a failed commit.
 The reclaimer's open ends such an owner's connections, as any open does. So it waits for an hour, unless a disk with the chunks is nearly full. It does not open a database [while a member is down](bug-reclaimer-opens-too-early.md). An open with `lock_timeout=0` can meet the reclaimer's lease.
 
-**Tests.** `TestRollbackFreesItsChunks`, `TestReclaimerFreesChunksOfKilledOwner`, and the other tests of their file for chunks that must stay. `TestKnownBugReclaimerEndsSessionOfDisconnectedOwner` shows the cost.
+**What remains.** A model filled three disks with another file, to 10 MiB, beside a killed owner with 60 MB of chunks. The reclaimer freed them if the database had no earlier commit above its checkpoint. With one, the replicas refused that batch in every pass, so no checkpoint reached the chunks.
+Admitting such a batch would let any tenant's checkpoints use up the logs' reserve. Freeing chunks without a checkpoint needs a second rule for their lifetime in the replay and the catch-up, where a mistake loses a commit. Neither was built.
+
+**Tests.** `TestKnownBugReclaimerNeedsSpaceForEarlierCommits` shows that. `TestRollbackFreesItsChunks`, `TestReclaimerFreesChunksOfKilledOwner`, and the other tests of their file for chunks that must stay. `TestKnownBugReclaimerEndsSessionOfDisconnectedOwner` shows the cost.

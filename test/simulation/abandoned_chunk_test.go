@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
@@ -115,14 +116,15 @@ func TestDiscardedChunksDoNotSeparateNextTransactionFromItsIndex(t *testing.T) {
 const lapsedOwnerPassCount = 31
 
 func TestReclaimerFreesChunksOfKilledOwner(t *testing.T) {
-	for name, isSpaceLow := range map[string]bool{"after an hour": false, "at once on a nearly full disk": true} {
+	// A disk of this size is nearly full below 1/16.
+	for name, freePercent := range map[string]uint64{"after an hour": 0, "at once on a nearly full disk": 2, "at once near the threshold": 5} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.createStripes()
 				owner, _ := s.startLargeTransaction()
 				owner.client.killProcess()
-				if isSpaceLow {
-					s.leaveFreeSpace(2)
+				if freePercent > 0 {
+					s.leaveFreeSpace(freePercent)
 					s.runReclaimer(1)
 				} else {
 					s.runReclaimer(lapsedOwnerPassCount)
@@ -224,5 +226,41 @@ func TestKnownBugReclaimerEndsSessionOfDisconnectedOwner(t *testing.T) {
 			err = nil
 		}
 		knownbug.ExpectFailure(t, "an owner with chunks needs a reopen after an outage of an hour", err)
+	})
+}
+
+// The killed owner has also left a commit that extends the database, whose batch the full replicas refuse.
+func TestKnownBugReclaimerNeedsSpaceForEarlierCommits(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		unblockCheckpoints := s.blockCheckpoints()
+		creator := s.openOn(memberLetters)
+		s.requireSuccess("commit", creator.fillBlocks(0, 1, 'c'))
+		creator.client.killProcess()
+		owner, _ := s.startLargeTransaction()
+		owner.client.killProcess()
+		for _, letter := range memberLetters {
+			s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) {
+				file, err := fileSystem.OpenFile("filler", disk.OpenCreate)
+				s.requireSuccess("create a file", err)
+				_, err = file.WriteAt(make([]byte, 32<<20), 0)
+				s.requireSuccess("fill the disk", errors.Join(err, file.Close()))
+				fileSystem.SetCapacity(fileSystem.GetUsedBytes())
+			})
+		}
+		unblockCheckpoints()
+		time.Sleep(2 * s.Lease)
+		reclaimer := catalog.Reclaimer{Logger: newLogger("reclaimer")}
+		err := reclaimer.FreeSpace(s.ctx, s.startLimitedClient(memberLetters).getCatalog())
+		if time.Sleep(time.Second); s.sumChunkBytes() == 0 {
+			err = nil
+		} else {
+			s.requireError("free the space", err, wire.StatusDiskFull)
+		}
+		knownbug.ExpectFailure(t, "on full disks, the chunks of a killed owner stay behind its earlier commits", err)
+		for _, letter := range memberLetters {
+			s.getMember(letter).changeDisk(func(fileSystem *memdisk.FileSystem) { fileSystem.SetCapacity(1 << 30) })
+		}
+		s.runReclaimer(lapsedOwnerPassCount)
+		s.requireEqual("bytes of chunks once there is space", s.sumChunkBytes(), uint64(0))
 	})
 }
