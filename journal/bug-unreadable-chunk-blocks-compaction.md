@@ -12,13 +12,11 @@ and anti-entropy skipped a database that has an owner, or no record above its ch
 
 Anti-entropy also copies every database with an unreadable record or chunk. A compaction of the chunk log tries all chunks of a segment, so that one pass finds and replaces all bad ones.
 
-## What remains
+## A payload that no other member has
 
-A payload that no other member has still delays the compaction until it is readable or trimmed. It was never committed, or it is the last copy.
-In `TestKnownBugUnreadableOnlyCopyBlocksCompaction`, the record of a failed commit is on one node, and its database stays closed. That node's commit log grows with every commit of
-another database, and the status is `degraded`. It shrinks after the next open and close of the first database.
-
-No fix has been tried. To drop the payload, the node would need proof that it was never committed, because a later read may still return the last copy.
+The record of a failed commit can be on one node alone. The node cannot drop it, because it may be the last copy, so its log grew until an application opened that database.
+The node's [reclaimer](bug-uncommitted-chunks-stay.md) now opens and closes it, under the same conditions as for chunks: no lease, all members voting, and an hour's wait unless the lock is released or a disk is nearly full.
+That open ends the connections of an owner that is only paused. The log still grows during the wait.
 
 ## Cost
 
@@ -26,4 +24,4 @@ The log grows until the next pass, for up to a minute. With the finder's script 
 
 ## Tests
 
-`TestUnreadableUnusedChunkIsReplaced`.
+`TestUnreadableUnusedChunkIsReplaced` and `TestReclaimerFreesUnreadableOnlyCopy`.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -58,9 +59,16 @@ func runNode(ctx context.Context, settings *config.Node, configPath string, logg
 	tasks.Go(func() error {
 		return metrics.Serve(ctx, metrics.Options{Address: settings.MetricsAddress, Subsystem: "node", Source: collectMetrics, TLSConfig: tlsConfig})
 	})
-	tasks.Go(func() error { return node.Run(ctx, settings, configPath, logger) })
+	var running atomic.Pointer[node.Node]
+	listUnreadable := func() []string {
+		if n := running.Load(); n != nil {
+			return n.ListUnreadableDatabases()
+		}
+		return nil
+	}
+	tasks.Go(func() error { return node.Run(ctx, settings, configPath, &running, logger) })
 	tasks.Go(func() error {
-		catalog.RunReclaimer(ctx, settings, logger)
+		catalog.RunReclaimer(ctx, settings, listUnreadable, logger)
 		return nil
 	})
 	return tasks.Wait()

@@ -28,16 +28,16 @@ import (
 const heapGoal = 256 << 20
 
 // Run serves the configured node on a real disk and network, until ctx ends or the node fails.
-// It follows the list of monitors in configPath, the file from which configuration was loaded.
-func Run(ctx context.Context, configuration *config.Node, configPath string, logger *slog.Logger) error {
+// It follows the list of monitors in configPath, the file from which configuration was loaded. running has the node while that runs.
+func Run(ctx context.Context, configuration *config.Node, configPath string, running *atomic.Pointer[Node], logger *slog.Logger) error {
 	heapgoal.RequestHugePages(heapGoal)
 	machineGeneration, err := mapMachineGeneration(vmClockPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("this node cannot notice that its machine resumes from a snapshot", "error", err)
 	}
-	for {
-		err := runProcess(ctx, configuration, configPath, machineGeneration, logger)
-		if !errors.Is(err, ErrHistoryChanged) {
+	for discardsBadSectors := false; ; {
+		err := runProcess(ctx, configuration, configPath, machineGeneration, running, discardsBadSectors, logger)
+		if discardsBadSectors = !discardsBadSectors && errors.Is(err, ErrUnreadable); !discardsBadSectors && !errors.Is(err, ErrHistoryChanged) {
 			return err
 		}
 		logger.Warn("starting again", "reason", err)
@@ -45,7 +45,9 @@ func Run(ctx context.Context, configuration *config.Node, configPath string, log
 }
 
 // runProcess is Run for one boot ID.
-func runProcess(ctx context.Context, configuration *config.Node, configPath string, machineGeneration *atomic.Uint64, logger *slog.Logger) (err error) {
+func runProcess(
+	ctx context.Context, configuration *config.Node, configPath string, machineGeneration *atomic.Uint64, running *atomic.Pointer[Node], discardsBadSectors bool, logger *slog.Logger,
+) (err error) {
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
 		return err
@@ -79,7 +81,7 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		Zone: configuration.Zone, Weight: configuration.Weight,
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), MachineGeneration: machineGeneration, Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
-		MemorySize: sysmemory.ReadStatus().TotalSize,
+		MemorySize: sysmemory.ReadStatus().TotalSize, DiscardsBadSectors: discardsBadSectors,
 		ShardOptions: shardstore.Options{
 			MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20)),
 			FoldConcurrency: runtime.GOMAXPROCS(0) / 2,
@@ -92,10 +94,9 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var started atomic.Pointer[Node]
 	options.MonitorChanges = watchMonitors(ctx, configPath, options.Monitors, logger, func(current *config.Node) {
 		// The shard store exists from the first map on.
-		if n := started.Load(); n != nil && n.clusterMap.Load() != nil {
+		if n := running.Load(); n != nil && n.clusterMap.Load() != nil {
 			n.shards.SetReadCacheSize(int64(current.ReadCacheMiB * (1 << 20)))
 		}
 	})
@@ -111,7 +112,8 @@ func runProcess(ctx context.Context, configuration *config.Node, configPath stri
 		return err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()
-	started.Store(n)
+	running.Store(n)
+	defer running.Store(nil)
 	// Listening only now makes clients fail over at once while the log is replayed.
 	listener, err := net.Listen("tcp", configuration.ListenAddress)
 	if err != nil {

@@ -62,7 +62,11 @@ func (s *scenario) startLargeTransaction() (*session, *transaction) {
 
 // runReclaimer makes passCount passes of a new reclaimer, after the lease of an absent owner has expired.
 func (s *scenario) runReclaimer(passCount int) {
-	databases, reclaimer := s.startLimitedClient(memberLetters).getCatalog(), catalog.Reclaimer{Logger: newLogger("reclaimer")}
+	s.runPasses(&catalog.Reclaimer{Logger: newLogger("reclaimer")}, passCount)
+}
+
+func (s *scenario) runPasses(reclaimer *catalog.Reclaimer, passCount int) {
+	databases := s.startLimitedClient(memberLetters).getCatalog()
 	for range passCount {
 		time.Sleep(2 * s.Lease)
 		s.requireSuccess("free the space", reclaimer.FreeSpace(s.ctx, databases))

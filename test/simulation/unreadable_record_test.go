@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // failRecordReadsOnA fails the reads of A's commit log, and makes B and C answer last.
@@ -123,7 +123,7 @@ func (s *scenario) listCommitSegments(letter rune) (paths []string) {
 }
 
 // Only A has the record of a failed commit, and its database stays closed while another one commits.
-func TestKnownBugUnreadableOnlyCopyBlocksCompaction(t *testing.T) {
+func TestReclaimerFreesUnreadableOnlyCopy(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		unblock := s.blockMessages(selectTypes("A", &wire.ReadLog{}))
 		owner := s.openOn(memberLetters)
@@ -150,8 +150,9 @@ func TestKnownBugUnreadableOnlyCopyBlocksCompaction(t *testing.T) {
 			}
 			return nil
 		}
-		knownbug.ExpectFailure(t, "an unreadable record that no peer has blocks the compaction of its log", s.waitUntil(checkLogSize))
-		s.requireSuccess("close", s.openOn("BCD").closeSession())
-		s.requireSuccess("compact after the next owner's checkpoint", s.waitUntil(checkLogSize))
+		s.requireEqual("the log has grown", checkLogSize() != nil, true)
+		reclaimer := catalog.Reclaimer{Logger: newLogger("reclaimer"), UnreadableNames: s.getMember('A').listUnreadableDatabases()}
+		s.runPasses(&reclaimer, lapsedOwnerPassCount)
+		s.requireSuccess("compact after the reclaimer's checkpoint", s.waitUntil(checkLogSize))
 	})
 }

@@ -33,6 +33,8 @@ const (
 // Reclaimer frees the space that killed imports, deletes and transactions have left. The zero value needs a Logger.
 type Reclaimer struct {
 	Logger *slog.Logger
+	// UnreadableNames have a record that a node cannot read. If no peer has it, that node's log grows until a checkpoint passes it.
+	UnreadableNames []string
 	// sightings has the names that the previous pass has found.
 	sightings map[string]sighting
 }
@@ -46,14 +48,15 @@ type sighting struct {
 // nodeReclaimer runs the passes of one node.
 type nodeReclaimer struct {
 	Reclaimer
-	node     *config.Node
-	interval time.Duration
+	node           *config.Node
+	interval       time.Duration
+	listUnreadable func() []string
 }
 
 // RunReclaimer runs a Reclaimer until ctx ends, because no application may ever open those names.
-// Every node calls it, and the first one that is up does the work. Two at once are harmless.
-func RunReclaimer(ctx context.Context, node *config.Node, logger *slog.Logger) {
-	r := nodeReclaimer{Reclaimer: Reclaimer{Logger: logger}, node: node, interval: firstReclaimDelay}
+// Every node calls it, and the first one that is up does the work. So does one for which listUnreadable returns a name. Two at once are harmless.
+func RunReclaimer(ctx context.Context, node *config.Node, listUnreadable func() []string, logger *slog.Logger) {
+	r := nodeReclaimer{Reclaimer: Reclaimer{Logger: logger}, node: node, interval: firstReclaimDelay, listUnreadable: listUnreadable}
 	for clock.Sleep(ctx, r.interval) == nil {
 		if err := r.runPass(ctx); err != nil && ctx.Err() == nil {
 			logger.Warn("the search for interrupted imports, deletes and transactions failed", "error", err)
@@ -74,7 +77,8 @@ func (r *nodeReclaimer) runPass(ctx context.Context) (err error) {
 	}
 	r.interval = leasesPerReclaimInterval * clusterMap.LeaseDuration
 	firstIndex := slices.IndexFunc(clusterMap.Nodes, func(node placement.Node) bool { return node.IsUp })
-	if firstIndex < 0 || clusterMap.Nodes[firstIndex].ID != r.node.ID {
+	r.UnreadableNames = r.listUnreadable()
+	if len(r.UnreadableNames) == 0 && (firstIndex < 0 || clusterMap.Nodes[firstIndex].ID != r.node.ID) {
 		r.sightings = nil
 		return nil
 	}
@@ -90,7 +94,7 @@ func (r *Reclaimer) FreeSpace(ctx context.Context, databases *Catalog) error {
 	previousSightings, getNodes := r.sightings, sync.OnceValue(func() nodeStates { return databases.fetchNodeStates(ctx) })
 	r.sightings = map[string]sighting{}
 	for _, state := range states {
-		requiredCount := countRequiredPasses(state, getNodes)
+		requiredCount := countRequiredPasses(state, slices.Contains(r.UnreadableNames, state.Name), getNodes)
 		if requiredCount == 0 {
 			continue
 		}
@@ -111,13 +115,13 @@ func (r *Reclaimer) FreeSpace(ctx context.Context, databases *Catalog) error {
 }
 
 // countRequiredPasses returns how many passes must find state before it is freed, or 0 if it must not be opened or has nothing to free.
-func countRequiredPasses(state wire.LockState, getNodes func() nodeStates) int {
+func countRequiredPasses(state wire.LockState, isUnreadable bool, getNodes func() nodeStates) int {
 	// The barrier of an open does not reach a later chunk.
 	hasChunks := state.Checkpoint.LSN < state.ChunkLSN && state.ChunkLSN <= state.Last.LSN+1
 	switch {
 	case isInterrupted(state):
 		return defaultPassCount
-	case !hasChunks || state.RemainingLease > 0:
+	case !hasChunks && !isUnreadable || state.RemainingLease > 0:
 		return 0
 	case !getNodes().areMembersVoting(state):
 		// After a restore of the other servers, that member may have the only commit at the LSN that the barrier would take.

@@ -122,7 +122,7 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 	results := make(chan result, len(endpoints))
 	for _, endpoint := range endpoints {
 		go func() {
-			m, err := fetchServerMap(ctx, network, endpoint)
+			m, err := FetchServerMap(ctx, network, endpoint)
 			results <- result{m, err}
 		}()
 	}
@@ -222,7 +222,8 @@ func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
 	requests.Wait()
 }
 
-func fetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, err error) {
+// FetchServerMap returns the map of a node or of the leading monitor.
+func FetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, err error) {
 	reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
 	if err == nil {
 		m, err = m.ApplyUpdate(&reply.Update)
