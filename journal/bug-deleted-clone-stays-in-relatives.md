@@ -18,10 +18,20 @@ Writing back each window that differs was rejected. Clones with scattered change
 
 If the first database cannot be copied before its clones, the node stores one more whole copy. Files that were shared in this way before stay so.
 
+## Clones without their source
+
+If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. The first one's rows are then in the shared base, under the others' deltas.
+
+After its deletion, the node copies each window with bytes that all remaining users have replaced to a new frozen file, with zeros for those bytes. Each user then commits an image with that file, and the old windows are freed.
+No frozen file changes, so no cache can be stale, and a crash leaves each user with the old or the new image. A copy also no longer takes the small deltas of a sibling.
+
+That costs up to one more write of the base, a fold of its users, and up to 256 MiB of space meanwhile. It also follows the deletion of a clone that has clones of its own. The time was not measured.
+
 ## What remains
 
-If the source is deleted or shares less, the clones still start from each other, because a thousand whole copies could fill the disk. A complete fix would send the frozen base and the differences of the first clone separately,
-which needs a new kind of transfer, and was not built. `TestKnownBugRepairBasesCloneOnItsSibling` shows it.
+A copy still shares run files above 1 MiB with the sibling that it starts from, and those can have that sibling's rows. `TestKnownBugCopySharesLargeRunFilesOfASibling` shows it.
+Rows also stay while the disk is full, if the deleted clone's name is in use again within seconds, and in a window that was copied while a clone of the deleted one still needed them.
+Sending the frozen base and the differences separately would end all of these, but would store those run files once for each clone.
 
 ### An attempt that was discarded
 
@@ -35,8 +45,9 @@ Commit `6a903fbe` zeroed, after a deletion and after each start, every byte of a
 
 A model that tested it got the deleted clone's rows from a later clone, in 38 of 50 rows. The read cache and the adoption of a relative's files both assume that a frozen file never changes: the cache kept the old block with its old checksum, while the adoption saw the zeros on disk and stored no delta. A commit on such a page then damaged all three replicas.
 
-A count of erasures in the cache's key would close that route. It was undone instead, because the old bug returns no row, and because another lead, a power loss between the write of a block and of its checksum, had not been run. A second attempt should write a new file, so that frozen files stay immutable.
+A count of erasures in the cache's key would close that route. It was undone instead, because the old bug returns no row, and because another lead, a power loss between the write of a block and of its checksum, had not been run.
 
 ## Tests
 
-`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`.
+`TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource`, `TestRegressionDeletedCloneLeavesTheBaseOfItsSibling`, `TestRowsOfADeletedCloneLeaveTheBaseOfItsSiblings`,
+`TestErasureChangesNoFrozenFile` and `TestErasureSurvivesFaultAtEveryOperation`.

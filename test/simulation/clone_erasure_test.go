@@ -9,7 +9,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -54,9 +53,9 @@ func TestRegressionRepairBasesNoRelativeOnACloneBesideItsSource(t *testing.T) {
 	}
 }
 
-func TestKnownBugRepairBasesCloneOnItsSibling(t *testing.T) {
+func TestRegressionDeletedCloneLeavesTheBaseOfItsSibling(t *testing.T) {
 	runWithLargeShard(t, func(s *scenario) {
-		knownbug.ExpectFailure(t, "a deleted clone's rows stay in its sibling's files", s.checkErasureOfCopiedClone(true, false))
+		s.requireSuccess("files with deleted bytes", s.checkErasureOfCopiedClone(true, false))
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -49,6 +50,7 @@ func (t *Transfer) AdoptRelative(peer *wire.RelativeList) error {
 		return err
 	}
 	f := &fork{store: s, source: Key{peer.Names[index], key.Shard}, key: key, stamp: peer.State.MaxWrittenLSN, blockCount: peer.State.BlockCount, transfer: t}
+	f.omitsSmallDeltas = !placement.IsOfOrigin(f.source.Name) && placement.GetDatabaseName(f.source.Name) != placement.GetDatabaseName(key.Name)
 	f.admit = func(shard *shard) error {
 		if !t.isReplaceable(shard) {
 			return fmt.Errorf("%w: %v is no longer empty", wire.StatusOutOfSequence, key)

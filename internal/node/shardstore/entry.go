@@ -134,6 +134,9 @@ func (s *Store) commitHeader(shard *shard, next header, added *run, appendEntry 
 		added.deltas = encoding[len(encoding)-len(added.deltas):]
 	}
 	previousFiles, previousImage := shard.header.RunFiles, shard.header.Image
+	if shard.countSlots(shard.header.BlockCount) > 0 && shard.countSlots(next.BlockCount) == 0 {
+		defer s.requestShadowErasure(shard.key)
+	}
 	for _, obsolete := range s.publishHeader(shard, record.header, added, location) {
 		s.log.Free(obsolete)
 	}

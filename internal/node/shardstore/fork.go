@@ -33,6 +33,8 @@ type fork struct {
 	blockCount uint64
 	// transfer identifies the stream.
 	transfer *Transfer
+	// omitsSmallDeltas shares only the frozen files of a source with few deltas, which can be the rows of another clone. A transfer then supplies the differences.
+	omitsSmallDeltas bool
 	// admit is called under the shard's locks, before anything changes.
 	admit func(*shard) error
 
@@ -121,16 +123,21 @@ func (f *fork) copyShard() error {
 	return f.copyRuns(destination.countSlots(f.blockCount))
 }
 
+// getMaxCopiedSize returns the bytes of deltas that each fork may store again. The caller holds mutex or writeLock.
+func (h *shard) getMaxCopiedSize() int64 {
+	return min(max(int64(h.extent)*blockSize/copiedShareDivisor, minCopiedSize), maxCopiedSize)
+}
+
 func (s *Store) foldBeforeFork(key Key) error {
 	source := s.findShard(key)
 	if source == nil {
 		return nil
 	}
 	source.mutex.RLock()
-	unfoldedSize, shardSize := source.pendingSize, int64(source.extent)*blockSize
+	isSmall := source.pendingSize <= source.getMaxCopiedSize()
 	source.mutex.RUnlock()
 	// The fork would keep replaced content, which may be that of a deleted database.
-	if source.replacedSerial.Load() == 0 && unfoldedSize <= min(max(shardSize/copiedShareDivisor, minCopiedSize), maxCopiedSize) {
+	if source.replacedSerial.Load() == 0 && isSmall {
 		return nil
 	}
 	source.fileWaiterCount.Add(1)
@@ -149,6 +156,13 @@ func (f *fork) captureSource(source *shard) error {
 	state := &source.header
 	source.reusableRunFile = nil
 	f.sourceState, f.runs, f.captured = state.ShardState, source.runs, header{FileExtent: state.FileExtent, RunFiles: state.RunFiles}
+	if f.omitsSmallDeltas {
+		// A frozen window can have further blocks, but only those below FileExtent are the shard's.
+		f.runs, f.sourceState.BlockCount = nil, min(state.BlockCount, source.getBlockIndex(state.FileExtent))
+		if state.RunFiles[olderLevel].Size+state.RunFiles[newerLevel].Size <= source.getMaxCopiedSize() {
+			f.captured.RunFiles = manifest{}
+		}
+	}
 	if state.Image != nil {
 		f.captured.Image = &image{}
 	}

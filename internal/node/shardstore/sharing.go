@@ -38,6 +38,14 @@ func (r *fileReferences) isFrozen(name string) bool {
 	return r.frozenFiles[name] != nil
 }
 
+// isAnyWindowUsed reports whether an image refers to one of windows in the frozen file called name.
+func (r *fileReferences) isAnyWindowUsed(name string, windows *big.Int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	users := r.frozenFiles[name]
+	return users != nil && slices.ContainsFunc(users.references, func(file *frozenFile) bool { return new(big.Int).And(file.windows, windows).Sign() != 0 })
+}
+
 // retainImage protects the windows of retained, which may be nil. Something else must protect them during the call.
 func (r *fileReferences) retainImage(retained *image) {
 	r.mutex.Lock()

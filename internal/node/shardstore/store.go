@@ -124,6 +124,7 @@ type Store struct {
 	pauseEnd           atomic.Pointer[time.Time]
 	partFlushes        partFlushes
 	foldSignal         chan struct{}
+	shadowSignal       chan struct{}
 	urgentSignal       chan struct{}
 	trimSignal         chan struct{}
 	repairSignal       chan struct{}
@@ -139,6 +140,8 @@ type Store struct {
 	shardIndexMutex sync.RWMutex
 	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
 	unverified map[*shard]span
+	// shadowedFamilies has the families that await a pass; see shadowed.go.
+	shadowedFamilies map[Key]bool
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
 	memoryFreed chan struct{}
 }
@@ -189,6 +192,8 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		descriptors:        descriptorCache{shards: make([]*shard, options.OpenFileCount)},
 		shardIndex:         make(map[Key]*shard),
 		pauseLock:          make(ioLock, 1),
+		shadowSignal:       make(chan struct{}, 1),
+		shadowedFamilies:   make(map[Key]bool),
 		groups:             make(map[placement.GroupIndex]map[Key]*shard),
 	}
 	s.readCache.configuredSize = options.ReadCacheSize
@@ -213,6 +218,7 @@ func (s *Store) Recover(ctx context.Context) error {
 	s.tasks.Go(func() { s.runFolds(ctx) })
 	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })
+	s.tasks.Go(func() { s.runShadowErasures(ctx) })
 	return nil
 }
 

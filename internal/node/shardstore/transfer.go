@@ -118,6 +118,10 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 			return err
 		}
 	}
+	// The relative may have been deleted before the differences shadowed its rows.
+	if page.IsLastPage && t.relative != nil {
+		s.requestShadowErasure(shard.key)
+	}
 	shard.stream, t.request.FirstBlock = stream{transfer: t}, page.NextBlock
 	if t.isComplete = isLast; page.IsLastPage && !isLast {
 		t.request.Since, t.request.FirstBlock, t.relative, t.startsPass = t.source.AppliedLSN, 0, nil, true
