@@ -27,11 +27,11 @@ Leaving stalled shards out of the count was rejected: one of them would double t
 
 The same review found that a merge ignored an unreadable delta if an older delta of the block was whole. It then stored the block as lost, after a failed read. Now only a later whole delta excuses one.
 
-Once the buffer is full, a fold moves the deltas of a window that it cannot read to a run file, which needs no read. The shard's checkpoints then continue. Each later attempt at that window rewrites the shard's run files.
+Once the buffer is full, a fold moves the deltas of a window that it cannot read to a run file, which needs no read. The shard's checkpoints then continue. That includes the blocks that a growing window adds, for which the fold only extends the shard file. Each later attempt at that window rewrites the shard's run files.
 
 ## What remains
 
-A block that no replica can read still stops the checkpoints of its shard if its window must grow, if it is in a run file, or if the disk is full. `TestKnownBugBlockedFoldStopsAGrowingShard` shows the first case.
+A block that no replica can read still stops the checkpoints of its shard if it is in a run file, or if the disk is full. `TestKnownBugUnreadableRunFileStopsItsShard` shows the first case.
 Marking it as lost would destroy it if the failure is temporary.
 
 ## Cost
@@ -40,4 +40,4 @@ Beside stalled shards, the buffer can exceed its limit by an eighth of its size 
 
 ## Tests
 
-`TestFoldWritesSmallPatch`, `TestBlockedWindowDoesNotStopItsShard`, `TestFoldPassesUnreadableBlockThatPeerHasCutOff`, `TestBlockedFoldDoesNotStopOtherShards`, `TestStalledShardsLeaveMemoryForOthers` and `TestMergeKeepsUnreadableDeltaAboveWholeOne`.
+`TestFoldWritesSmallPatch`, `TestBlockedWindowDoesNotStopItsShard`, `TestBlockedWindowDoesNotStopAGrowingShard`, `TestFoldPassesUnreadableBlockThatPeerHasCutOff`, `TestBlockedFoldDoesNotStopOtherShards`, `TestStalledShardsLeaveMemoryForOthers` and `TestMergeKeepsUnreadableDeltaAboveWholeOne`.

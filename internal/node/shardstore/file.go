@@ -221,6 +221,14 @@ func (f *shardFile) trimSlots(extent slot) error {
 	return f.Truncate(getFileSize(extent))
 }
 
+// extendToSlots gives the file at least the size of extent slots.
+func (f *shardFile) extendToSlots(extent slot) error {
+	if size, err := f.GetSize(); err != nil || size >= getFileSize(extent) {
+		return err
+	}
+	return f.Truncate(getFileSize(extent))
+}
+
 func getFileSize(extent slot) int64 {
 	if extent == 0 {
 		return fileHeaderSize

@@ -83,10 +83,16 @@ func (m *merger) divertDeltas(w *window) error {
 }
 
 // divertBlockedWindow moves the deltas of a window that readErr has kept from the shard file to the run file, which needs no
-// read. It returns readErr if the run file has other deltas of the window already, or if the window extends the shard file.
+// read. It returns readErr if the run file has other deltas of the window already.
 func (m *merger) divertBlockedWindow(w *window, readErr error) error {
-	if len(w.deltas) < len(m.merged) || m.merged[len(m.merged)-1].slot >= m.fileExtent {
+	if len(w.deltas) < len(m.merged) {
 		return readErr
+	}
+	// Added blocks are whole deltas, so they need no bytes of the shard file. That must still reach FileExtent, or it would count as truncated.
+	if end := m.merged[len(m.merged)-1].slot + 1; end > m.fileExtent && w.frozen == nil {
+		if err := w.file.extendToSlots(end); err != nil {
+			return err
+		}
 	}
 	w.copiedWindows.SetBit(&w.copiedWindows, int(w.first/windowSize), 0)
 	for index := range m.merged {

@@ -98,13 +98,46 @@ func TestBlockedWindowDoesNotStopItsShard(t *testing.T) {
 }
 
 // The unreadable window must grow in the shard file.
-func TestKnownBugBlockedFoldStopsAGrowingShard(t *testing.T) {
+func TestBlockedWindowDoesNotStopAGrowingShard(t *testing.T) {
+	for _, blockCount := range []int{96, wideBlockCount} {
+		synctest.Test(t, func(t *testing.T) {
+			r, history := createReplica(t, 48)
+			r.options.MemoryBudget, r.options.BulkBlockCount = 16<<10, 1000
+			_, peer := r.restartWithBadTable(12)
+			history.CommitLargeDeltas(blockCount, 13)
+			require.NoError(t, history.WriteBatch(peer.Store, 1))
+			require.NoError(t, history.WriteBatch(r.Store, 1))
+			synctest.Wait()
+			crashed := openReplica(t, r.fileSystem.CloneDurable(), r.options)
+			crashed.requireTruncation(false)
+			require.NoError(t, history.VerifyCurrent(crashed.Store))
+
+			require.NoError(t, r.patchFrom(peer))
+			require.NoError(t, r.FoldAll())
+			r.restartOn(r.fileSystem.Crash())
+			require.NoError(t, history.VerifyCurrent(r.Store))
+		})
+	}
+}
+
+// The merge needs the deltas of the unreadable run file.
+func TestKnownBugUnreadableRunFileStopsItsShard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, history := createReplica(t, 48)
-		r.options.MemoryBudget, r.options.BulkBlockCount = 16<<10, 1000
-		r.restartWithBadTable(12)
-		history.CommitLargeDeltas(wideBlockCount, 13)
-		knownbug.ExpectFailure(t, "an unreadable block that no peer supplies stops the growth of its shard", history.WriteBatch(r.Store, 1))
+		r, history := createReplica(t, wideBlockCount)
+		r.options.MemoryBudget, r.options.FoldMode = 16<<10, shardstore.FoldToRunFiles
+		require.NoError(t, r.FoldAll())
+		r.restartOn(r.fileSystem.Crash())
+		commitToAll(t, history, 13, r)
+		require.NoError(t, r.FoldAll())
+		badPath := r.ListRunPaths(testKey)[0]
+		r.fileSystem.SetFaultHook(func(operation memdisk.Operation) error {
+			if operation.Kind == memdisk.OperationRead && operation.Path == badPath {
+				return syscall.EIO
+			}
+			return nil
+		})
+		history.CommitLargeDeltas(wideBlockCount, listBlocks(14, wideBlockCount, 1)...)
+		knownbug.ExpectFailure(t, "an unreadable run file that no peer replaces stops the checkpoints of its shard", history.WriteBatch(r.Store, history.GetLSN()-1))
 	})
 }
 
