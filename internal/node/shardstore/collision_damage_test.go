@@ -1,11 +1,14 @@
 package shardstore_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore/shardtest"
+	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -73,4 +76,22 @@ func TestOlderBlockDoesNotStandInForOneThatThePeerHasLost(t *testing.T) {
 	history.CommitByte(collidingBlock, 100)
 	require.NoError(t, history.WriteBatch(r.Store, history.GetLSN()-1))
 	r.requireLostBlocks(history, collidingBlock)
+}
+
+// The peer has copied the shard since the replica's version, so it lists every block as changed.
+func TestKnownBugCatchUpDiscardsUnchangedBlockThatThePeerHasLost(t *testing.T) {
+	const lostBlock = 40
+	stale, history := createReplica(t, 48)
+	history.Commit(48, 13)
+	rebuilt := openReplica(t, memdisk.New(memdisk.Options{}), lateFoldOptions)
+	require.NoError(t, errors.Join(history.WriteBatch(rebuilt.Store, 0), rebuilt.FoldAll()))
+	path, offset, _ := rebuilt.GetBlockLocation(testKey, lostBlock)
+	require.NoError(t, rebuilt.fileSystem.FlipBit(path, offset))
+	require.NoError(t, stale.pullFrom(rebuilt))
+	lostBlocks, err := history.VerifyReplica(stale.Store)
+	require.NoError(t, err)
+	if len(lostBlocks) > 0 {
+		err = fmt.Errorf("the replica has lost the blocks %v", lostBlocks)
+	}
+	knownbug.ExpectFailure(t, "a catch-up discards an intact block that its peers list as changed and have lost", err)
 }
