@@ -223,11 +223,14 @@ func (s Series) countStatesUntil(ctx context.Context, points []Point, limit time
 			break
 		}
 	}
-	// A snapshot has the content of its point since its creation.
+	// A snapshot has the content of its point since its creation, unless a restore of disks has revived it.
+	// Then the label has had an earlier point since that creation.
 	if s.IsSnapshot() && count < len(points) && !points[count].IsDeleted {
 		if manifest, err := s.ReadManifest(ctx, points[count]); err != nil {
 			return 0, err
-		} else if manifest.creationTime != 0 && manifest.creationTime <= limit.UnixMicro() {
+		} else if manifest.creationTime != 0 && manifest.creationTime <= limit.UnixMicro() && !slices.ContainsFunc(points[:count], func(earlier Point) bool {
+			return !earlier.IsDeleted && earlier.Time.UnixMicro() >= manifest.creationTime
+		}) {
 			count++
 		}
 	}
