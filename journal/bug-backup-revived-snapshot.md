@@ -9,4 +9,4 @@ A revived snapshot that has no earlier point, as after its erasure, still counts
 
 **Cost.** None.
 
-**Test.** `TestRevivedSnapshotReplacesNoEarlierState`.
+**Tests.** `TestRevivedSnapshotReplacesNoEarlierState`. `TestKnownBugRevivedSnapshotWithoutAPointCountsFromItsCreation` shows the rest.

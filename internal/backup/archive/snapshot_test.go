@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // A restore of disks revives a snapshot, with its creation time, after its label has been deleted or used again.
@@ -48,4 +50,25 @@ func TestRevivedSnapshotReplacesNoEarlierState(t *testing.T) {
 			require.Zero(f, findState(time.Now()).DeletionTime)
 		})
 	}
+}
+
+// The pass cannot tell it from a snapshot that has existed since its creation.
+func TestKnownBugRevivedSnapshotWithoutAPointCountsFromItsCreation(t *testing.T) {
+	t.Parallel()
+	runLogTest(t, nil, func(f *logFixture) {
+		f.series = f.series.archive.GetSeriesByID(f.series.ID + "-" + f.series.ID)
+		creationTime := time.Now()
+		time.Sleep(time.Minute)
+		absenceTime := time.Now()
+		time.Sleep(time.Minute)
+		writer := f.openWriter()
+		writer.CreationTime = creationTime
+		_, err := writer.AddState(f.Context(), testName, f.database, true)
+		require.NoError(f, err)
+		var violation error
+		if _, err := f.series.NewLogReader().FindState(f.Context(), f.series, &absenceTime); err == nil {
+			violation = errors.New("the restore includes a snapshot that did not exist at that time")
+		}
+		knownbug.ExpectFailure(f, "a revived snapshot counts from its creation", violation)
+	})
 }
