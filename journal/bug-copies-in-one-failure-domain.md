@@ -44,7 +44,7 @@ lock's majority refuses. Three of four holders for a fence would also stop every
 ## Cost
 
 - With two zones left, commits stop while either is down, even if that is a single node.
-- If a rack has three members of a group, a commit waits [up to 0.5 s](bug-one-rack-commits-nothing.md) for the others, and a checkpoint until the monitors mark them as down.
+- If a rack has three members of a group, a commit waits [up to 0.5 s](bug-one-rack-commits-nothing.md) for the others, and so does a checkpoint.
 - While one of three nodes is down, commits wait from the registration of a fourth until it has caught up. They fail if its disk is full.
 - A group with three members in one domain copies every record in a catch-up.
 - Clients of release 0.3.0 count as before until they are upgraded.

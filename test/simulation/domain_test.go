@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -280,6 +281,44 @@ func TestRegressionOneRackCommitsWithoutMonitors(t *testing.T) {
 		s.requireSuccess("recover", s.waitUntil(s.checkRedundancy))
 		s.verifyOn(memberLetters, owner)
 	})
+}
+
+// Rack c is lost, so rack a has two replicas. The map shows the only other rack's member as up.
+func TestRegressionOneRackCompletesCheckpoints(t *testing.T) {
+	for name, failMember := range map[string]func(*scenario, *nodeHost) (endFault func()){
+		"without monitors": func(s *scenario, host *nodeHost) func() { return s.cutPower([]*nodeHost{host}) },
+		"silent": func(s *scenario, host *nodeHost) func() {
+			return s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+				if message.Server == host.name && strings.HasPrefix(message.Client, "client-") {
+					return simnet.Hold
+				}
+				return simnet.Deliver
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, func(changed *settings) {
+				useShortLossTimeouts(changed)
+				changed.Racks = "aaabc"
+			}, func(s *scenario) {
+				s.createStripes()
+				s.nodes[4].cutPower()
+				time.Sleep(time.Minute)
+				owner := s.openOn(memberLetters)
+				endFault := failMember(s, s.nodes[3])
+				for _, blockCount := range []int{1, oversizedBlockCount} {
+					s.requireSuccess("commit", owner.fillBlocks(0, blockCount, byte(blockCount)))
+					time.Sleep(2 * checkpointDelay)
+					s.requireEqual("LSN of the checkpoint", s.observer.getStoredCheckpointLSN(s.model.name), owner.volume.GetStatus().LSN)
+				}
+				s.requireSuccess("close", owner.closeSession())
+				endFault()
+				s.nodes[4].startProcess()
+				s.requireSuccess("recover", s.waitUntil(s.checkRedundancy))
+				s.verifyOn(memberLetters, owner)
+			})
+		})
+	}
 }
 
 // The members outside rack a are late, but answer within timing.TwoCopyTimeout. They have once been silent.

@@ -64,13 +64,14 @@ func (c *cluster) checkHolders(m *placement.Map, index placement.GroupIndex, hol
 	holders = slices.DeleteFunc(slices.Clone(holders), func(id placement.NodeID) bool { return m.GetNode(id) == nil })
 	var members, upMembers, activeNodes, presentNodes []placement.NodeID
 	holdingMembers := slices.DeleteFunc(slices.Clone(m.Groups[index].Members), func(member placement.Member) bool { return !slices.Contains(holders, member.Node) })
-	ignoresSilentMembers := !isBatch && len(holdingMembers) >= m.Groups[index].CountMajority()
+	holdingReplicas := slices.DeleteFunc(slices.Clone(m.Groups[index].Members[:3]), func(member placement.Member) bool { return !slices.Contains(holdingMembers, member) })
+	ignoresSilentMembers := (!isBatch || len(holdingReplicas) >= 2) && len(holdingMembers) >= m.Groups[index].CountMajority()
 	for _, member := range m.Groups[index].Members {
 		if members = append(members, member.Node); m.GetNode(member.Node).IsUp && (!ignoresSilentMembers || slices.Contains(holders, member.Node)) {
 			upMembers = append(upMembers, member.Node)
 		}
 	}
-	// Only a majority of the members may settle for their rack, and for a batch only while the others are down.
+	// Only a majority of the members may settle for their rack, and for a batch only with two replicas or while the others are down.
 	if slices.ContainsFunc(holders, func(id placement.NodeID) bool { return id == m.Groups[index].Leaving && !slices.Contains(members, id) }) {
 		upMembers = members
 	}

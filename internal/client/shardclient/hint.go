@@ -40,7 +40,9 @@ func (a *partAttempt) ensureThirdCopy(ctx context.Context) error {
 		// In total, the batch waits for slow receivers about as long as repeating it would take.
 		isRetryable, timeout = false, min(timeout, timing.LateReplicaTimeout+2*a.majorityDuration-a.attemptDuration)
 	}
-	if a.awaitCopies(ctx, placement.ReplicaCount, timeout) {
+	// The members in other racks have had timing.LateReplicaTimeout by now, or are known to be late.
+	allowsBatch := func() bool { return a.view.GetCopyRule().AllowsBatch(a.group, a.listCopies()) }
+	if allowsBatch() || a.awaitCopies(ctx, placement.ReplicaCount, timeout) || allowsBatch() {
 		if a.part.IsLast {
 			wasInterrupted.Store(false)
 		}

@@ -71,6 +71,13 @@ func (r *CopyRule) AllowsCommit(group *Group, nodes []NodeID) bool {
 	return r.isDurableAmong(group, nodes, func(member NodeID) bool { return slices.Contains(nodes, member) })
 }
 
+// AllowsBatch is AllowsCommit for a batch that no member in another rack has accepted in time. A majority of the replicas must
+// have it, so the placement itself has put those into one rack, and the two ends of a move do not suffice.
+func (r *CopyRule) AllowsBatch(group *Group, nodes []NodeID) bool {
+	hasCopy := func(replica Member) bool { return slices.Contains(nodes, replica.Node) }
+	return countOthers(group.Members[:ReplicaCount], -1, hasCopy) >= ShardMajority && r.AllowsCommit(group, nodes)
+}
+
 func (r *CopyRule) isDurableAmong(group *Group, nodes []NodeID, isUp func(member NodeID) bool) bool {
 	if len(nodes) < ReplicaCount && (len(nodes) < ReplicaCount-1 || !r.AllowsTwoCopies(group)) {
 		return false
