@@ -39,6 +39,7 @@ The VFS's callback now resets nothing once a second thread has used the connecti
 
 The last case remains in C, unless the program has a profile callback. SQLite reports the end of a statement only if such a callback was set at its start, and the cursor has started before the refusal.
 Its end releases no lock, so it calls no method of the VFS either. A permanent callback would not survive the program's `sqlite3_trace_v2`. The case `cursor` of the test shows it.
+SQLite 3.55 ends a blocked statement itself, and so has none of these cases.
 
 ## Cost
 

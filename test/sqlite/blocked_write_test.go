@@ -101,15 +101,22 @@ func TestWriteIsRefusedBesideBlockedStatement(t *testing.T) {
 		writer := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
 		other := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
 		writer.runCommand("PRAGMA journal_mode=" + mode + ";" + createItems)
-		for index, test := range []struct{ preparation, prefix string }{{"", "thread "}, {"trace", ""}} {
+		rowCount := 0
+		for _, test := range []struct{ preparation, prefix string }{{"", "thread "}, {"trace", ""}} {
 			other.runCommand("BEGIN IMMEDIATE")
 			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
 			other.runCommand("ROLLBACK")
 			writer.runCommand(test.preparation)
-			require.Equal(t, fmt.Sprint(int(sqlite3.ErrLocked)), writer.runCommand(test.prefix+"try "+insertItem))
+			if code := writer.runCommand(test.prefix + "try " + insertItem); code == "0" { // SQLite 3.55 ends a blocked statement itself.
+				rowCount++
+			} else {
+				require.Equal(t, fmt.Sprint(int(sqlite3.ErrLocked)), code)
+			}
+			require.Equal(t, fmt.Sprint(rowCount), other.runCommand(countItems))
 			require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("finalize"))
 			writer.runCommand(test.prefix + insertItem)
-			require.Equal(t, fmt.Sprint(index+1), other.runCommand(countItems))
+			rowCount++
+			require.Equal(t, fmt.Sprint(rowCount), other.runCommand(countItems))
 		}
 	})
 }
