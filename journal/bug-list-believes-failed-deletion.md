@@ -30,3 +30,9 @@ The size and the LSN in a list can still be those of a commit with an unknown ou
 ## A dead opener failed the whole list
 
 A model that tested the fix killed a `db delete`, and then an opener of that name during its takeover. Nobody can decide the last record until that opener's lease has ended, which is no sooner than a read's timeout, so `db list` and `backup create` failed for all databases. The read now continues for one lease. `TestListWaitsForTheLeaseOfADeadOpener` failed without that. Such a name still delays a list with another prefix for that long.
+
+## A record on full disks failed the whole list
+
+A model that recorded histories filled all disks and stopped one node. The last record of a new database was on two members and could not be copied, so `db list` and `backup create` failed for all databases.
+That record decides nothing if its committed predecessor has the database too, so its error is now ignored. `TestListNeedsNoCopyOfARecordThatFollowsACreation` failed without that.
+A creation or a deletion that cannot be decided still fails the list.

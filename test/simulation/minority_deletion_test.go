@@ -87,3 +87,21 @@ func TestListWaitsForTheLeaseOfADeadOpener(t *testing.T) {
 		s.requireEqual("the database exists", new(wire.LockList{Locks: states}).FindState(survivorDatabaseName).Last.Exists, false)
 	})
 }
+
+// The new database has no checkpoint, and its last record is on two of the four members that answer. The other two have no space for it.
+func TestListNeedsNoCopyOfARecordThatFollowsACreation(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		databases := s.startOperator()
+		defer databases.Close()
+		owner := s.openWithLargeRecords(s.model, memberLetters)
+		owner.requireCommit(0, "created")
+		s.fillDisksOfCDE()
+		s.requireError("commit", owner.fillBlocks(0, oversizedBlockCount, 'l'), wire.StatusDiskFull)
+		owner.client.killProcess()
+		s.getMember('E').killProcess()
+		time.Sleep(2 * s.Lease)
+		summaries, _, err := databases.ListDatabases(s.ctx, s.model.name)
+		s.requireSuccess("list", err)
+		s.requireEqual("number of databases", len(summaries), 1)
+	})
+}

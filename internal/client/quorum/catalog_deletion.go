@@ -60,6 +60,8 @@ func (c *Client) decideLastPosition(ctx context.Context, state *wire.LockState) 
 			if last := log.GetLast(); last.Exists != state.Last.Exists {
 				state.Last = last
 			}
+		case state.Last.Exists && log.GetLast().Exists && log.GetLast().LSN+1 >= state.Last.LSN:
+			// The log has only commits, so the database exists with or without its last record.
 		case errors.Is(err, logreader.ErrAbandonedTakeover):
 			return errors.Join(err, r.requestTakeover(ctx, view))
 		case !errors.Is(err, commitlog.ErrBrokenChain) && !errors.Is(err, commitlog.ErrLostCommits) && !commitlog.IsBadCopy(err):
