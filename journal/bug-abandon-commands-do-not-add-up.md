@@ -1,6 +1,6 @@
 # Groups still wait after separate `abandon` commands
 
-Found by a model that tested the fixes of `node abandon`. It is open.
+Found by a model that tested the fixes of `node abandon`. Release 0.3.0 has fixed it.
 
 ## How it showed
 
@@ -18,4 +18,4 @@ No fix was tried. One command that names all four nodes ends the wait.
 
 ## Tests
 
-`TestKnownBugSeparateAbandonCommandsDoNotAddUp` is expected to fail.
+`TestSeparateAbandonCommandsAddUp`.

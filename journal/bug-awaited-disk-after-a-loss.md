@@ -48,5 +48,5 @@ A node can also learn from a witness that its disk is old after it has answered 
 
 ## Tests
 
-`test/simulation/loss_awaited_disk_test.go`, `TestMayNeedAbsentDisk` and `TestAwaitedDiskIsKeptUntilTheUpgradeEnds`. `TestKnownBugStartOnAnOldDirectoryGivesUpTheOnlyCopy` shows what remains.
+`test/simulation/loss_awaited_disk_test.go`, `TestMayNeedAbsentDisk` and `TestAwaitedDiskIsKeptUntilTheUpgradeEnds`. `TestKnownBugStartOnAnOldDirectoryGivesUpTheOnlyCopy` showed what remained, and has become `TestOnlyCopyReturnsAfterAStartOnAnotherDirectory`.
 Each fix has a test that fails without it. The fixes were checked in the simulation, and that of the upgrade only in a unit test. The finder's cases were not repeated on real processes.

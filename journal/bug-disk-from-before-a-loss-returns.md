@@ -101,4 +101,4 @@ Clients discard its replies, because the restored map names another process. Wit
 ## Tests
 
 `loss_disk_test.go`, `loss_refusal_test.go`, `loss_empty_start_test.go`, `loss_undone_test.go` and `loss_limits_test.go` in `test/simulation`. `TestOnlyCurrentDiskReturnsAfterAnEmptyStart` uses real processes.
-`loss_limits_test.go` has the expected failures, and the good disks that the attempts refused.
+`loss_limits_test.go` has the cases that were expected to fail until release 0.3.0.

@@ -2,7 +2,7 @@
 
 [History positions](history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
 
-A model that tested the operator's procedures suspected it, and the simulation shows it. It is open.
+A model that tested the operator's procedures suspected it, and the simulation shows it.
 
 Among 14 nodes, five commits were on three members. The monitors and two of those members lost their disks, and the third was down, as were all witnesses of the first.
 That one started before `monitor restore-map`. The group then continued without an error, and an open lacked the five commits.
@@ -27,4 +27,4 @@ Nothing since release 0.3.0, whose [recovery](recovery.md) and [history position
 
 ## Tests
 
-`TestKnownBugEmptyNodeOfBlankMonitorsIsASource` in `test/simulation/loss_limits_test.go` is the expected failure. The tests after it cover a running witness, the order of the procedure and the new cluster.
+`TestEmptyNodeOfBlankMonitorsIsNoSource` in `test/simulation/loss_limits_test.go` was the expected failure. The tests after it cover a running witness, the order of the procedure and the new cluster.

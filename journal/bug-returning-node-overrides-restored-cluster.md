@@ -2,7 +2,7 @@
 
 [History positions](history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
 
-Found by a model that tested the clients. Release 0.2.0 has it too. **Part of it is open.**
+Found by a model that tested the clients. Release 0.2.0 has it too.
 
 ## How it showed
 
@@ -99,4 +99,4 @@ But a new client has no map to compare with, and a client that has survived the 
 
 `TestNodeThatMissedARestoreIsRefused`, `TestReadTransactionIgnoresAProcessThatMissedARestore`, `TestRestoredNodesInstallNoLostMap` and `TestPausedNodeIsNoSourceAfterARestore` each have a mutation.
 `restore_return_test.go` also covers restarts and power losses in both histories, a return before any write, and a second restore. `restore_paused_test.go` covers anti-entropy, replaced disks, and the exit of a replaced process without monitors.
-`TestKnownBugPowerLossesOnBothSidesHideARestore` and `TestKnownBugPausedNodeAnswersClientsAfterARestore` are expected to fail.
+`TestKnownBugPowerLossesOnBothSidesHideARestore` and `TestKnownBugPausedNodeAnswersClientsAfterARestore` were expected to fail until release 0.3.0.
