@@ -1,6 +1,6 @@
 # Tests that checked less than they once did
 
-Found by models that read the history. One added check has shown [a bug in the product](bug-fenced-delete-destroys-snapshots.md#fix).
+Found by models that read the history. One added check has shown [a bug in the product](bug-fenced-delete-destroys-snapshots.md#fix), and [later ones](#before-release-030) two more.
 
 ## The rule for P5
 
@@ -26,7 +26,7 @@ A mutation in *italics* was applied once, and is not part of `TestMutations`.
 | `TestReaderProceedsBesideContinuousCheckpoints` | Three transactions, read while the owner commits. It still passed without the start at a checkpoint, after 0.64 to 6.8 s of retries, so a start may now take 14 round trips. It takes 7 or 8 | The start at a checkpoint |
 | Broken logs (`requireDamageUntilDelete`) | The damage count is read once, and the delete is a plain one unless the database has a snapshot | *A plain delete of a broken log* |
 | The watermark's position | One mutation had removed two rules. A node that is behind its watermark also calls its disk old, so `TestRuleWatermarkBeyondTheDiskProvesNothing` calls the function directly | Each of the two rules |
-| The nodes' epoch floor after a loss | The client's own rule hid it, and its mutation had moved to a function that both use. `TestRuleMembersRefuseEpochsFromBeforeALoss` is new | That floor |
+| The nodes' epoch floor after a loss | The client's own rule hid it, and its mutation had moved to a function that both use. The [recovery](recovery.md) has since replaced that test by `TestRuleEpochAfterALossExceedsThoseOfTheShards` | That floor |
 | The nodes' checks before a registration | The simulated transport refuses an unregistered process's replies, as the real one does. Five of eleven seeds now run without that, and `TestRuleUnregisteredProcessRefusesByItself` is new | Each of two checks |
 | The same checks in scenarios | A scenario in which the transport has refused a reply runs again without that refusal, unless a node has had two processes | *The nodes' check of their vote*, which four tests noticed only in the second run |
 | `db check` of a broken log | It runs before the failed opens too, which create a missing lock object | *The names without a lock object* |
@@ -62,8 +62,39 @@ The last one failed at first, also on 0.2.0. It lost a fixed node, which no proc
 | The scripts for settlements delay the writers' kills | A killed writer settles nothing |
 | The recorder accepts an `integrity_check` whose first finding is a failed read | SQLite returns that error as a row. The digest is still checked, and the final audit needs a whole check |
 | The simulated operator starts an empty node beside two destroyed members | It is a documented step, and the simulation first requires that every group is available |
-| `TestFailureAtEveryCall` takes every 23rd call, `TestLargeTransactions` needs a flag, and the histories omit the Go driver | None has ever been stricter |
+| `TestFailureAtEveryCall` takes every 23rd call, and `TestLargeTransactions` needs a flag | Neither has ever been stricter |
 | `TestPlanVerifiesEveryDatabaseAcrossFaults` has 12 s for its set-up | The set-up is not what it checks |
 
 `TestGapIsListedBesideAnAssumedLease` failed in its set-up with `-first-seed` 15 or 21. A record goes to three members, and with those seeds the open's barrier went to exactly the three disks that the test then abandons.
 The home group so had no record of the database. The barrier now always reaches the other two, and seeds 1 to 40 pass.
+
+## Before release 0.3.0
+
+A second model read each of these changes. Two hid a bug.
+
+| Change | Outcome |
+|---|---|
+| The test of group commit accepted a refused commit as stored | It requires the old value after `SQLITE_FULL` or a refused record, and the new one after an acknowledgement |
+| Two valid owners were an expected failure | Fixed: `TestPredecessorAfterRestoreWaitsForSurvivingOwner` |
+| The history checker let a killed worker's commit appear late | That exception is gone. A worker's open in an outage still has one lease, as a read does |
+| An incident's group size omits a member that is being added | Right: only commits from before the addition have two copies. Ordinary seeds check the copies of each commit, and `TestPromiseGroupThatGrowsToFourNeedsThreeCopies` is new |
+| The simulated operator drains a lost node if the spare is a zone's third node | `TestCopiesReturnWithoutOperatorIfTheSpareIsAZonesThirdNode` has three copies and commits before the drain. The status shows the lost node, and only the manual names the drain |
+| It opened each database to find lost chunks | No longer, since [they are listed](bug-damage-list-omits-content.md) |
+| The recovery's rewrite removed tests | See below |
+| Two scenarios kill the monitors before a restore | With running monitors, in one run, one passed and the other's owner got an error instead of continuing. Only a restore that no tick reveals reaches the code that they test |
+| Some scenarios give a new client a node's address | It hid [a bug](bug-conflict-stops-new-clients.md) |
+| Repair needed a quarter of its workers instead of half, and the unrelated latency stopped rising | It needs half again, over 40 s instead of 20, since the share now starts lower and rises more slowly. The other change hid [a bug](bug-rising-latency-slows-repair.md) |
+| 8 incident seeds under the race detector instead of 20 | 20 passed once |
+| A join may miss half of its lookups instead of a third | Five runs missed 6 to 10%, except one query with 23%. That depends on the machine's load, so the limit stays |
+| The backup services divide empty databases | It passed three times with clones of a table |
+
+The rewrite's removed tests have these successors, by their names and comments:
+
+| Subject | Tests now |
+|---|---|
+| First opens that wait for a search, a stopped node or an awaited disk | The wait is gone: `TestOpensAfterALossNeedNoStoppedNode`. `TestRuleUnsearchedLossOfEarlierReleaseWaitsForEveryNode` has it for older losses |
+| Disks from before a loss, absent nodes and undone losses | `TestSnapshotOfARunningNodeIsRefusedAfterALoss`, `TestNodeThatWasAbsentAtALossStartsOnlyOnAnEmptyDisk`, `TestDiskWithoutManifestsIsRefusedOnlyIfItIsFromBeforeALoss`, `TestUndoneLossAdmitsNoDiskFromBeforeAnotherLoss` |
+| The only copy after a start on another directory | `TestOnlyCopyReturnsAfterAStartOnAnotherDirectory`, `TestStartOnAnotherDirectoryAfterALossKeepsTheOnlyCopy`, `TestEmptyStartsAfterALossLeaveTheDisksUsable` |
+| Early and separate commands | `TestAbandonNeedsARunningMajority`, `TestSeparateAbandonCommandsAddUp` |
+| Epochs, reused LSNs and tombstones | `TestRuleEpochAfterALossExceedsThoseOfTheShards`, `TestEmptyShardAheadOfAnUnfinishedCreationIsDamage`, `TestRuleGroupThatLostCommitsErasesDeletedDatabases` |
+| A canceled drain after a loss, and a drain beside a damaged database | They had none. `TestCanceledDrainBringsNoLostCommitsBack` and `TestDrainGivesUpNoDiskWhileADatabaseIsDamaged` are new |

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // neighborNetwork answers wire.GetLatencies.
@@ -30,10 +32,12 @@ const pageTime, feedbackTestDuration = 4 * time.Millisecond, 20 * time.Second
 // measureFeedback runs pages of 4 ms beside a neighbor's requests, whose latency depends on the pages in progress.
 // It returns the mean number of those pages, and the mean latency.
 func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
-	return measureFeedbackWithPageSize(t, 4*minBulkSize, computeLatency)
+	return measureFeedbackFor(t, feedbackTestDuration, 4*minBulkSize, computeLatency)
 }
 
-func measureFeedbackWithPageSize(t *testing.T, pageSize int, computeLatency func(int64, time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
+func measureFeedbackFor(t *testing.T, duration time.Duration, pageSize int, computeLatency func(int64, time.Duration) time.Duration) (
+	meanPageCount float64, meanLatency time.Duration,
+) {
 	synctest.Test(t, func(t *testing.T) {
 		var appends latency.Histogram
 		var runningCount, finishedCount atomic.Int64
@@ -43,7 +47,7 @@ func measureFeedbackWithPageSize(t *testing.T, pageSize int, computeLatency func
 		shared := New(Options{
 			NodeID: 1, Network: neighborNetwork{&appends}, IsServingCommits: func() bool { return false }, GetMap: func() *placement.Map { return clusterMap },
 		}).feedback
-		ctx, cancel := context.WithTimeout(t.Context(), feedbackTestDuration)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
 		defer cancel()
 		var goroutines sync.WaitGroup
 		goroutines.Go(func() { shared.runMeasurements(ctx) })
@@ -64,16 +68,31 @@ func measureFeedbackWithPageSize(t *testing.T, pageSize int, computeLatency func
 		}
 		goroutines.Wait()
 		total := appends.GetDistribution()
-		meanPageCount, meanLatency = float64(finishedCount.Load())*pageTime.Seconds()/feedbackTestDuration.Seconds(), total.Sum/time.Duration(total.CountSamples())
+		meanPageCount, meanLatency = float64(finishedCount.Load())*pageTime.Seconds()/duration.Seconds(), total.Sum/time.Duration(total.CountSamples())
 	})
 	return meanPageCount, meanLatency
 }
 
 func TestRepairSpeedsUpAfterLatencyRisesForAnotherReason(t *testing.T) {
-	pageCount, _ := measureFeedback(t, func(_ int64, elapsed time.Duration) time.Duration {
+	computeLatency := func(_ int64, elapsed time.Duration) time.Duration {
 		return 2*time.Millisecond + min(elapsed, 2*time.Second)/500
-	})
+	}
+	pageCount, _ := measureFeedback(t, computeLatency)
 	require.Greater(t, pageCount, workersPerQueue/4.0)
+	pageCount, _ = measureFeedbackFor(t, 2*feedbackTestDuration, 4*minBulkSize, computeLatency)
+	require.Greater(t, pageCount, workersPerQueue/2.0)
+}
+
+// The baseline is a median of earlier pauses, and so stays below a latency that keeps rising.
+func TestKnownBugRisingLatencyKeepsRepairSlow(t *testing.T) {
+	pageCount, _ := measureFeedbackFor(t, 2*feedbackTestDuration, 4*minBulkSize, func(_ int64, elapsed time.Duration) time.Duration {
+		return 2*time.Millisecond + elapsed/1000
+	})
+	var violation error
+	if pageCount <= workersPerQueue/2.0 {
+		violation = fmt.Errorf("repair has %.2f pages in progress, expected more than %d", pageCount, workersPerQueue/2)
+	}
+	knownbug.ExpectFailure(t, "a latency that keeps rising for another reason slows repair", violation)
 }
 
 func TestRepairStopsAtThePageCountThatRaisesLatency(t *testing.T) {
@@ -95,7 +114,7 @@ func TestRepairKeepsMinShareIfEveryPageRaisesLatency(t *testing.T) {
 
 func TestRepairKeepsMinRateInSpiteOfPauses(t *testing.T) {
 	const pageSize = 32 << 10
-	pageCount, _ := measureFeedbackWithPageSize(t, pageSize, func(pageCount int64, _ time.Duration) time.Duration {
+	pageCount, _ := measureFeedbackFor(t, feedbackTestDuration, pageSize, func(pageCount int64, _ time.Duration) time.Duration {
 		return time.Duration(1+10*pageCount) * time.Millisecond
 	})
 	require.GreaterOrEqual(t, pageCount/pageTime.Seconds()*pageSize, float64(minRate))

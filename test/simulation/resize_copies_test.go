@@ -1,0 +1,32 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+)
+
+// Only A and B receive records. They suffice in a cluster of three, but not after a fourth member has joined, even before its catch-up.
+func TestPromiseGroupThatGrowsToFourNeedsThreeCopies(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) { changed.NodeCount = placement.ReplicaCount }, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		unblockRecords := s.blockMessages(selectTypes("CD", &wire.Append{}))
+		owner.requireCommit(0, "two copies")
+		unblockCatchUps, added := s.blockCatchUps(), s.nodes[s.NodeCount]
+		added.startProcess()
+		s.requireSuccess("add D", s.waitUntil(func() error { return checkEqual(s.isMember(added.id), true) }))
+		time.Sleep(registrationDelay)
+		s.requireEqual("the addition is unfinished", s.monitors.getMap().Groups[0].ChangeGeneration != 0, true)
+		s.requireError("commit on two of four members", owner.fillBlocks(0, 1, 'x'), quorum.ErrUnknownOutcome)
+		owner.client.killProcess()
+		unblockRecords()
+		owner = s.openOn("ABC")
+		owner.requireCommit(0, "three copies")
+		owner.client.killProcess()
+		unblockCatchUps()
+	})
+}
