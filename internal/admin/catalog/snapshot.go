@@ -14,6 +14,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -161,23 +162,29 @@ func (c *Catalog) excludeDeleter(ctx context.Context, name string) error {
 }
 
 // listSettledSnapshots first ends each unfinished creation or deletion of a snapshot. It wraps quorum.ErrLocked if one goes on.
+// A snapshot whose log is broken counts as existing.
 func (c *Catalog) listSettledSnapshots(ctx context.Context, name string) ([]wire.LockState, error) {
 	states, err := c.client.ListSnapshotStates(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	isFinished := func(state wire.LockState) bool {
-		return state.Last.Exists || state.Lock.IsReleased && !isIncomplete(state)
+		return state.Last.Exists || state.Lock.IsReleased && !isIncomplete(state) && state.RequiredLSN <= state.Last.LSN
 	}
 	unfinished := slices.DeleteFunc(slices.Clone(states), isFinished)
 	if len(unfinished) == 0 {
 		return states, nil
 	}
+	isBroken := map[string]bool{}
 	for _, state := range unfinished {
 		err := c.runWithVolume(ctx, state.Name, quorum.OpenOptions{Creates: true, DefersCreation: true}, func(*volume.Volume) error { return nil })
-		if err != nil {
+		if isBroken[state.Name] = errors.Is(err, commitlog.ErrBrokenChain); err != nil && !isBroken[state.Name] {
 			return nil, fmt.Errorf("%v is being created or deleted: %w", ParseLockName(state.Name), err)
 		}
 	}
-	return c.client.ListSnapshotStates(ctx, name)
+	states, err = c.client.ListSnapshotStates(ctx, name)
+	for index := range states {
+		states[index].Last.Exists = states[index].Last.Exists || isBroken[states[index].Name]
+	}
+	return states, err
 }
