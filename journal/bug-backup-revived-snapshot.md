@@ -5,8 +5,11 @@ A model that tested the operator's tools used a label again, and then restored t
 [An earlier fix](bug-backup-restore-omits-snapshots.md) lets a snapshot's point count from the snapshot's creation. That of a revived snapshot precedes the points in between.
 A point now counts from its creation only if no earlier point of the label has a state since then. Comparing with a recorded deletion was rejected, because the creation time is from another clock, and can closely follow it.
 
-A revived snapshot that has no earlier point, as after its erasure, still counts from its creation. A restore to a time at which it was deleted then includes it.
+The tester also suspected the creation time itself, which is from the clock of the machine that ran `snapshot create`. A test with a rewritten time confirmed that. A service now raises it to its last listing without that label.
+
+`create` has no such listing, and neither has a service that has just started. For them a creator's clock that is behind antedates a snapshot, at most to its label's previous point, and a revived snapshot without an earlier point counts from its creation.
+Ignoring the creation time there would again omit snapshots from a restore to the listed time of their database.
 
 **Cost.** None.
 
-**Tests.** `TestRevivedSnapshotReplacesNoEarlierState`. `TestKnownBugRevivedSnapshotWithoutAPointCountsFromItsCreation` shows the rest.
+**Tests.** `TestRevivedSnapshotReplacesNoEarlierState` and `TestClockOfItsCreatorAntedatesNoSnapshotBesideAService`. `TestKnownBugRevivedSnapshotWithoutAPointCountsFromItsCreation` shows the rest.

@@ -220,7 +220,8 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 			}
 		}
 		if placement.GetDatabaseName(result.Name) != result.Name && state.Checkpoint.CloneTime != 0 {
-			writer.CreationTime = time.UnixMilli(state.Checkpoint.CloneTime)
+			// CloneTime is from the creator's clock, and a restore of disks can have revived the snapshot.
+			writer.CreationTime = time.UnixMicro(max(time.UnixMilli(state.Checkpoint.CloneTime).UnixMicro(), copied.absenceTime.UnixMicro()))
 		}
 		writer.CheckLoss(ctx, tip, source, useTemporaryFile)
 		if result.Upload, err = writer.AddState(ctx, result.Name, source, forcesBase || isNameReused); err == nil && result.Upload != archive.Unchanged {

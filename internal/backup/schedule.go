@@ -17,7 +17,7 @@ const (
 	comparedSizePerSecond = 64 << 20
 	minPassInterval       = time.Second
 	maxPassInterval       = 15 * time.Minute
-	// maxBackoffShift gives a failing database a pass every 160 s.
+	// maxBackoffShift gives a failing database that does not change a pass every 160 s.
 	maxBackoffShift = 5
 	// responseTimeout is the time after which a round or an upload that has not ended makes the service unhealthy.
 	responseTimeout = 30 * time.Second
@@ -56,6 +56,8 @@ type scheduleEntry struct {
 	passTime     time.Time
 	passPosition wire.Position
 	passHistory  placement.HistoryPosition
+	// passListedPosition is the listed position at the start of the latest pass.
+	passListedPosition wire.Position
 	// incrementDuration is that of the latest pass, or 0 if that has written a base.
 	incrementDuration time.Duration
 	// positionTime is when that pass had found passPosition.
@@ -101,7 +103,11 @@ func (e *scheduleEntry) canStartPass() bool {
 
 func (e *scheduleEntry) getInterval() time.Duration {
 	if e.failureCount > 0 && !e.isWriteFailing {
-		return minRoundInterval<<min(e.failureCount-1, maxBackoffShift) - minRoundInterval
+		backoff := minRoundInterval<<min(e.failureCount-1, maxBackoffShift) - minRoundInterval
+		if e.position != e.passListedPosition {
+			return min(backoff, 2*e.incrementDuration) // A restore may have repaired it.
+		}
+		return backoff
 	}
 	return min(2*e.incrementDuration, time.Duration(e.position.Size/comparedSizePerSecond)*time.Second, maxPassInterval)
 }
@@ -117,6 +123,9 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 		entry := s.entries[listed.series.ID]
 		if entry == nil {
 			entry = &scheduleEntry{currentTime: listed.absenceTime}
+		}
+		if listed.absenceTime.IsZero() {
+			listed.absenceTime = entry.absenceTime // Its first pass can be in a later round.
 		}
 		entries[listed.series.ID], entry.target = entry, listed
 		needsPass := entry.compareLog(s.findLog(entry))
@@ -200,7 +209,7 @@ func (s *schedule) canStartPass(entry *scheduleEntry, dueTime time.Time) bool {
 func (s *schedule) startPass(entry *scheduleEntry) target {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entry.isRunning, entry.passTime, entry.passLogStartTime = true, time.Now(), entry.logStartTime
+	entry.isRunning, entry.passTime, entry.passLogStartTime, entry.passListedPosition = true, time.Now(), entry.logStartTime, entry.position
 	copied := entry.target
 	if copied.needsBase = entry.hasDamagedPoint; entry.auditFailureTime.After(copied.logStartTime) {
 		copied.logStartTime = entry.auditFailureTime

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -163,4 +164,20 @@ func TestMemberKeepsADeletedDatabaseUntilItHasRecordedTheDeletion(t *testing.T) 
 	require.Equal(t, len(members), countShares())
 	s.finishPass(entry, PassResult{Name: testName})
 	require.Equal(t, 1, countShares())
+}
+
+func TestChangeOfAFailingDatabaseEndsItsBackoff(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, position := &schedule{chains: &chainTable{}}, wire.Position{LSN: 1, Exists: true}
+		entry := updateOneTarget(s, position)[0]
+		for range 2 * maxBackoffShift {
+			s.startPass(entry)
+			s.finishPass(entry, PassResult{Err: errors.New("a block is lost")})
+		}
+		time.Sleep(minRoundInterval)
+		require.Empty(t, updateOneTarget(s, position))
+		position.LSN++
+		require.Len(t, updateOneTarget(s, position), 1)
+	})
 }

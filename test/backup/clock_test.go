@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
 // The other clocks are a day behind, which a process cannot tell from its own being ahead.
@@ -83,4 +84,28 @@ func (s *site) rewriteNodeTimes(convertTime func(microseconds int64) int64) stri
 		})
 	}
 	return configPath
+}
+
+func TestClockOfItsCreatorAntedatesNoSnapshotBesideAService(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable)
+	proxies, configPath := s.StartMessageProxies()
+	for _, proxy := range proxies {
+		proxy.ObserveReplies(func(wire.Message) func(*wire.Reply) {
+			return func(reply *wire.Reply) {
+				if state, isState := reply.Body.(*wire.LockState); isState && state.Checkpoint.CloneTime != 0 {
+					state.Checkpoint.CloneTime += clockOffset.Milliseconds()
+				}
+			}
+		})
+	}
+	flag, running := formatTimeFlag(time.Now()), s.startService("--config", configPath)
+	running.waitUntilCurrent()
+	s.MustRunPicket("snapshot", "create", "orders", "nightly")
+	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
+		_, err := s.RunPicket(s.listArguments("list", "orders", "--snapshot", "nightly")...)
+		return err
+	})
+	s.expectError("no restore point", "restore", "orders", "--snapshot", "nightly", "--to", "copy", flag)
 }
