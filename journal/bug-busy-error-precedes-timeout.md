@@ -11,7 +11,13 @@ The rule is now that a granted statement is refused no lock before the counted t
 
 `TestWriterWaitsForSecondWriterUntilTimeout` and `TestWriterWaitsForReaderUntilTimeout` failed after 260 ms without the fix.
 
-## Failed attempt
+## What remains
+
+The VFS cannot tell which of a connection's databases a statement writes. So the first rule applies only without an attached or temporary database. `TestKnownBugBusyErrorPrecedesTimeoutBesideTemporaryTable` shows the rest.
+
+## Failed attempts
+
+The first rule applied to every write. A model that tested the fix found that `INSERT INTO temp.copy SELECT` then waited behind all writers, and failed 14 times of 15 instead of never. `TestCopyToTemporaryTableWaitsOnlyForTheSharedLock` shows that.
 
 The first version had a second thread-local structure of 16 bytes. Each forked generation loads a copy of the library, and takes that much more of glibc's static TLS, so the 17th generation could not open a database. `TestHostAtItsLimits` showed it. The flag now shares the existing structure.
 

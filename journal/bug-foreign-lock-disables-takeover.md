@@ -21,6 +21,16 @@ Either alone was rejected: the parent can be read-only or be emptied too, and `/
 - A worker with a read-only mount of the directory uses a memory file, which a later agent finds only in `/proc`.
 - A link stays until an agent runs after the worker's exit.
 
+## Bugs of the fix
+
+A model that tested the fix found these:
+
+- A new agent compared only the text of a descriptor's path, and so adopted the claims of another server with its own `/dev/shm` on the same kernel. It now also requires that the path leads to the same directory for that process (`TestAgentIgnoresWorkersWithAnotherMountAtItsPath`).
+- A full `/dev/shm` failed each new worker's open with `takeover=1`. The worker now allocates the file's first page, or else uses a memory file (`TestNewWorkerUsesTakeoverBesideAFullDirectory`). Beyond 85 databases it still needs space there.
+- With a memory file, a restart of the agent suffices to lose the claims of a hidden worker. This is open. The agent would have to create the file and pass it to the worker.
+
+It also found an older bug, which is open. A new agent counts only the connections that it has seen, so one close ends a claim beside an idle connection (`TestKnownBugCloseEndsTheClaimOfAnIdleConnection`). The worker would have to say which close is its last.
+
 ## Test
 
 `TestLockOnTheParentDirectoryLeavesTakeoverIntact` failed before. `TestNextAgentFindsTheClaimsOfRunningWorkers` and `TestFileThatOtherUsersCanOpenHasNoClaims` cover the files. `TestKnownBugDeletionLosesTheClaimsOfAHiddenWorker` is expected to fail.

@@ -2,6 +2,7 @@ package sharing_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -156,6 +157,27 @@ func TestLockOnTheParentDirectoryLeavesTakeoverIntact(t *testing.T) {
 	require.NoError(t, takeDatabase("orders"))
 }
 
+func TestNewWorkerUsesTakeoverBesideAFullDirectory(t *testing.T) {
+	t.Parallel()
+	host := harness.StartCluster(t, "--monitors", "1").NewHost()
+	mountPath := filepath.Join(host.AgentDirectory, "tmpfs")
+	require.NoError(t, os.Mkdir(mountPath, 0o700))
+	if err := unix.Mount("tmpfs", mountPath, "tmpfs", 0, "size=1m,mode=700"); err != nil {
+		harness.SkipUnlessCI(t, "the test needs the permission to mount a tmpfs: %v", err)
+	}
+	originalDirectory := host.AgentDirectory
+	host.AgentDirectory = filepath.Join(mountPath, "agent")
+	host.Environment = append(host.Environment, "PICKET_AGENT_DIRECTORY="+host.AgentDirectory)
+	host.StartClient(harness.Extension, takeoverURI).MustExecute("CREATE TABLE item(id)", insertItem(1))
+	t.Cleanup(func() {
+		killAgent(host)
+		host.AgentDirectory = originalDirectory
+		require.NoError(t, unix.Unmount(mountPath, unix.MNT_DETACH))
+	})
+	require.ErrorIs(t, os.WriteFile(filepath.Join(mountPath, "filler"), make([]byte, 2<<20), 0o600), unix.ENOSPC)
+	host.StartClient(harness.Extension, takeoverURI).ExpectOutput(selectItems, "1")
+}
+
 // The kernel searches all locks of a file for each new one.
 func TestClaimsOfAWorkerNeedOneLock(t *testing.T) {
 	t.Parallel()
@@ -194,6 +216,28 @@ func TestLossByAnotherWorkerCountsForTheServer(t *testing.T) {
 	successor.MustExecute(insertItem(2))
 	expectError(t, worker, sqlclient.CodeBusy, "", selectItems)
 	successor.MustExecute(insertItem(3))
+}
+
+func TestKnownBugCloseEndsTheClaimOfAnIdleConnection(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	host := cluster.NewHost()
+	command := host.NewCommand(harness.RequirePython(t), "-c", sqlclient.ExtensionScript, harness.BuildExtension(t), takeoverURI, takeoverURI)
+	connections, err := sqlclient.StartClients(command, 2)
+	require.NoError(t, err)
+	t.Cleanup(connections[0].Kill)
+	for _, connection := range connections {
+		_, err = connection.Execute("CREATE TABLE IF NOT EXISTS item(id)")
+		require.NoError(t, err)
+	}
+	stopAgent(host)
+	_, err = connections[0].Execute(insertItem(1))
+	require.NoError(t, errors.Join(err, connections[0].Close()))
+	successor := cluster.StartClient(harness.Driver, "orders?lock_timeout=60s")
+	successor.MustExecute(insertItem(2))
+	_, _ = host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0").Execute(selectItems) // SQLITE_BUSY is right.
+	_, err = successor.Execute(insertItem(3))
+	knownbug.ExpectFailure(t, "a server takes a database back although one of its connections has lost it", err)
 }
 
 func TestKnownBugCloseWithoutALeaseCountsAsALoss(t *testing.T) {

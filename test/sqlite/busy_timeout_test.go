@@ -1,12 +1,14 @@
 package sqlite_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -18,21 +20,24 @@ const (
 	timeoutRoundCount = 3
 )
 
-// startBusyCall returns a function that waits for statement, and fails the test after an early SQLITE_BUSY.
-func startBusyCall(t *testing.T, waiter executor, statement string) (waitForResult func() error) {
+// startBusyCall returns a function that waits for statement, and whose error reports an early SQLITE_BUSY.
+func startBusyCall(t *testing.T, waiter executor, statement string) (waitForResult func() (isBusy bool, violation error)) {
 	t.Helper()
 	var duration time.Duration
 	call := executor(func(statements ...string) (string, error) {
 		defer func(startTime time.Time) { duration = time.Since(startTime) }(time.Now())
 		return waiter(statements...)
 	}).startCall(statement)
-	return func() error {
+	return func() (bool, error) {
 		_, err := call.waitForResult()
-		if err != nil {
-			require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
-			require.GreaterOrEqual(t, duration, lastSleepEnd)
+		if err == nil {
+			return false, nil
 		}
-		return err
+		require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
+		if duration < lastSleepEnd {
+			return true, fmt.Errorf("SQLITE_BUSY after %v, with a busy_timeout of %v", duration, lastSleepEnd)
+		}
+		return true, nil
 	}
 }
 
@@ -59,26 +64,77 @@ func TestWriterWaitsForReaderUntilTimeout(t *testing.T) {
 		waitForResult := startBusyCall(t, waiter, "INSERT INTO item DEFAULT VALUES")
 		time.Sleep(earlyGrantTime)
 		writer.expectOutput(t, "", "ROLLBACK")
-		require.Error(t, waitForResult())
+		isBusy, violation := waitForResult()
+		require.True(t, isBusy)
+		require.NoError(t, violation)
 	}
 }
 
-// Both waiters are first refused the shared lock, and only one can have the write lock.
+// The statement writes, but only reads the database. It must not wait for the write lock, which a second writer keeps.
+// A grant lasts 10 ms, so a late thread can miss it in a round.
+func TestCopyToTemporaryTableWaitsOnlyForTheSharedLock(t *testing.T) {
+	t.Parallel()
+	const maxRoundCount = 10
+	connections := openBusyConnections(t)
+	firstWriter, secondWriter, reader := connections[0], connections[1], connections[2]
+	reader.expectOutput(t, "", "PRAGMA busy_timeout=1000", "CREATE TEMP TABLE copy(id)")
+	secondWriter.expectOutput(t, "60000", "PRAGMA busy_timeout=60000")
+	for range maxRoundCount {
+		firstWriter.expectOutput(t, "", "BEGIN EXCLUSIVE")
+		begin := secondWriter.startCall("BEGIN EXCLUSIVE")
+		time.Sleep(earlyGrantTime) // The queue reports no arrival.
+		insert := reader.startCall("INSERT INTO copy SELECT rowid FROM item")
+		time.Sleep(earlyGrantTime)
+		firstWriter.expectOutput(t, "", "ROLLBACK")
+		_, err := insert.waitForResult()
+		executor(begin.waitForResult).expectOutput(t, "")
+		secondWriter.expectOutput(t, "", "ROLLBACK")
+		if err == nil {
+			return
+		}
+	}
+	t.Fatalf("the statement has failed in all %d rounds", maxRoundCount)
+}
+
+// competeForWriteLock refuses two waiters the shared lock until their last sleep. Only one can then have the write lock.
+func competeForWriteLock(t *testing.T, connections [3]executor) (violation error) {
+	t.Helper()
+	writer, waiters := connections[0], connections[1:]
+	writer.expectOutput(t, "", "BEGIN EXCLUSIVE")
+	results := []func() (bool, error){startBusyCall(t, waiters[0], "BEGIN IMMEDIATE"), startBusyCall(t, waiters[1], "BEGIN IMMEDIATE")}
+	time.Sleep(earlyGrantTime)
+	writer.expectOutput(t, "", "ROLLBACK")
+	var owners []executor
+	for index, waitForResult := range results {
+		isBusy, err := waitForResult()
+		if violation = errors.Join(violation, err); !isBusy {
+			owners = append(owners, waiters[index])
+		}
+	}
+	require.LessOrEqual(t, len(owners), 1)
+	for _, owner := range owners {
+		owner.expectOutput(t, "", "ROLLBACK")
+	}
+	return violation
+}
+
 func TestWriterWaitsForSecondWriterUntilTimeout(t *testing.T) {
 	t.Parallel()
 	connections := openBusyConnections(t)
-	writer, waiters := connections[0], connections[1:]
 	for range timeoutRoundCount {
-		writer.expectOutput(t, "", "BEGIN EXCLUSIVE")
-		results := []func() error{startBusyCall(t, waiters[0], "BEGIN IMMEDIATE"), startBusyCall(t, waiters[1], "BEGIN IMMEDIATE")}
-		time.Sleep(earlyGrantTime)
-		writer.expectOutput(t, "", "ROLLBACK")
-		errs := []error{results[0](), results[1]()}
-		require.NotEqual(t, []error{nil, nil}, errs)
-		for index, err := range errs {
-			if err == nil {
-				waiters[index].expectOutput(t, "", "ROLLBACK")
-			}
-		}
+		require.NoError(t, competeForWriteLock(t, connections))
 	}
+}
+
+func TestKnownBugBusyErrorPrecedesTimeoutBesideTemporaryTable(t *testing.T) {
+	t.Parallel()
+	connections := openBusyConnections(t)
+	for _, connection := range connections {
+		connection.expectOutput(t, "", "CREATE TEMP TABLE copy(id)")
+	}
+	var violation error
+	for round := 0; round < 100 && violation == nil; round++ {
+		violation = competeForWriteLock(t, connections)
+	}
+	knownbug.ExpectFailure(t, "SQLITE_BUSY comes before busy_timeout ends beside another database", violation)
 }

@@ -21,7 +21,7 @@ import (
 
 // Each worker creates a file in the agent's directory, and holds an exclusive flock on it until its exit. Only agents write it: a series of claimRecord in the
 // machine's byte order. No other user can open it. After a deletion of the directory, an agent finds it by a link beside that, or among the descriptors in /proc.
-// A worker that cannot write the directory uses a memfd with the path as its name.
+// A worker that cannot write the directory, or finds it full, uses a memfd with the path as its name.
 
 // claimFilePrefix is also in sqlitevfs/agent_start.c. Another format needs another prefix.
 const claimFilePrefix = "claims-"
@@ -57,22 +57,28 @@ type claimFile struct {
 // findClaimFiles returns a store with the files that the workers of earlier agents have.
 func findClaimFiles(directory string) *claimFiles {
 	s := &claimFiles{directory: filepath.Clean(directory), files: map[fileID]*claimFile{}}
-	prefix := filepath.Join(s.directory, claimFilePrefix)
-	candidates := slices.Concat(listPaths(prefix), listPaths(s.getLinkPrefix()))
-	if resolved, err := filepath.EvalSymlinks(s.directory); err == nil {
-		prefix = filepath.Join(resolved, claimFilePrefix)
-	}
-	descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // The pattern is valid.
-	for _, path := range descriptors {
-		if target, _ := os.Readlink(path); strings.HasPrefix(strings.TrimPrefix(target, "/memfd:"), prefix) {
-			candidates = append(candidates, path)
-		}
-	}
-	for _, path := range candidates {
+	for _, path := range slices.Concat(listPaths(filepath.Join(s.directory, claimFilePrefix)), listPaths(s.getLinkPrefix()), listDescriptors(s.directory)) {
 		_, _ = s.addFile(path) // It may be gone, or another user's.
 	}
 	s.removeEndedWorkers()
 	return s
+}
+
+// listDescriptors returns the paths in /proc of the claim files of the processes for which the path directory leads to the same directory as here.
+func listDescriptors(directory string) (paths []string) {
+	resolved, resolveErr := filepath.EvalSymlinks(directory)
+	own, err := os.Stat(directory)
+	if resolveErr != nil || err != nil {
+		return nil
+	}
+	descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // The pattern is valid.
+	return slices.DeleteFunc(descriptors, func(path string) bool {
+		if target, _ := os.Readlink(path); !strings.HasPrefix(strings.TrimPrefix(target, "/memfd:"), filepath.Join(resolved, claimFilePrefix)) {
+			return true
+		}
+		theirs, err := os.Stat(filepath.Join(path, "../../root", resolved))
+		return err != nil || !os.SameFile(own, theirs)
+	})
 }
 
 // listPaths returns the entries of the directory of prefix that start with prefix.

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -66,6 +67,21 @@ func TestNextAgentFindsTheClaimsOfRunningWorkers(t *testing.T) {
 			require.NoFileExists(t, holder.getLinkPath())
 		})
 	}
+}
+
+func TestAgentIgnoresWorkersWithAnotherMountAtItsPath(t *testing.T) {
+	t.Parallel()
+	const script = `mount -t tmpfs tmpfs "$0" && umask 077 && exec 3>"$0/claims-worker" && flock 3 && echo && read -r _`
+	directory := t.TempDir()
+	worker := exec.CommandContext(t.Context(), "unshare", "--mount", "sh", "-c", script, directory)
+	input, inputErr := worker.StdinPipe()
+	output, outputErr := worker.StdoutPipe()
+	require.NoError(t, errors.Join(inputErr, outputErr, worker.Start()))
+	defer func() { _, _ = input.Close(), worker.Wait() }() // Its read fails.
+	if _, err := output.Read(make([]byte, 1)); err != nil {
+		t.Skipf("the test needs the permission to mount a tmpfs: %v", err)
+	}
+	require.Empty(t, findClaimFiles(directory).files)
 }
 
 // The file's name outside the directory stands for a worker that /proc hides.

@@ -58,6 +58,11 @@ static bool create_claim_file(const char *socket_path) {
                 socket_path);
         claim_file_status.st_ino = 0;
         bool has_name = (claim_file = mkostemp(path, O_CLOEXEC)) >= 0;
+        if (has_name && fallocate(claim_file, FALLOC_FL_KEEP_SIZE, 0, getpagesize()) != 0 &&
+            errno == ENOSPC) {
+            has_name = false;
+            close(claim_file); // The agent deletes it.
+        }
         // This process's mount of the directory can be read-only.
         if (!has_name && (errno == ENOENT || (claim_file = memfd_create(path, MFD_CLOEXEC)) < 0)) {
             return false;

@@ -74,6 +74,13 @@ static bool starts_write(picket_file *file) {
            picket_has_statement(file, picket_is_running_write);
 }
 
+// Beside another database, even the temporary one, a write may only read this one.
+static bool is_only_database(picket_file *file) {
+    picket_schema schema = {.next_index = FIRST_ATTACHED_INDEX - 1};
+    return picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL &&
+           picket_find_next_schema(file, &schema) && schema.database == NULL;
+}
+
 // A write that cannot have its shared lock waits for the write lock, so that a grant lets it take
 // both. Without group commit it waits so for pending commits too. Its first read would wait for
 // them beyond its busy_timeout and outside the queue, and its shared lock would then meet the next
@@ -83,8 +90,9 @@ static int hold_requested_level(picket_file *file, int level) {
         return picket_refuse_lock(file, ABI_LOCK_RESERVED);
     }
     int code = picket_hold_level(file, level);
-    return code == ABI_BUSY && starts_write(file) ? picket_refuse_lock(file, ABI_LOCK_RESERVED)
-                                                  : code;
+    return code == ABI_BUSY && starts_write(file) && is_only_database(file)
+               ? picket_refuse_lock(file, ABI_LOCK_RESERVED)
+               : code;
 }
 
 static int raise_level(picket_file *file, int level) {
