@@ -139,6 +139,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The gap after a large transaction stayed open for minutes](bug-backup-gap-after-large-transaction.md)
 - [A restart of the backup service left a gap in the log](bug-backup-gap-at-restart.md)
 - [A gap in the backup stayed open far beyond its delay](bug-backup-gap-stays-open.md)
+- [A backup service stopped after its servers were replaced](bug-backup-keeps-old-addresses.md)
 - [A restart reset the backup's lag, and a hung bucket was healthy](bug-backup-lag-after-restart.md)
 - [A prune deleted commits that the cluster had lost](bug-backup-lost-commits-are-pruned.md)
 - [A lost log object looked like a gap](bug-backup-lost-log-object.md)
@@ -150,10 +151,12 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Resent records had late times, and the list showed no gap](bug-backup-resent-records-are-late.md)
 - [A restore omitted snapshots or databases, and succeeded](bug-backup-restore-omits-snapshots.md)
 - [A restore succeeded with an older or a foreign state](bug-backup-restores-wrong-state.md)
+- [A revived snapshot replaced earlier states of its label](bug-backup-revived-snapshot.md)
 - [A revoked backup service received commits for 9 s](bug-backup-revoked-service.md)
 - [A service never recorded the second deletion of a name](bug-backup-second-deletion.md)
 - [A deleted database regained a snapshot that was deleted before its last commit](bug-backup-snapshot-deletion-is-late.md)
 - [The backup stopped while its metrics stayed good](bug-backup-stops-with-good-metrics.md)
+- [The backup service ignored a repaired database for minutes](bug-backup-waits-after-repair.md)
 - [A damaged download made a writer delete the only restore point](bug-backup-writer-deletes-its-manifest.md)
 - [A wrong clock expired restore points](bug-backup-wrong-clock.md)
 - [One bad sector kept deleted rows in a node's log](bug-bad-sector-blocks-erasure.md)
@@ -168,9 +171,11 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [After a restore of all servers, another import was taken for the lost one](bug-bulk-load-position-omits-content.md)
 - [After a renewal, a process was busy against itself](bug-busy-against-itself-after-renewal.md)
 - [SQLITE_BUSY came before busy_timeout had ended](bug-busy-error-precedes-timeout.md)
+- [A catch-up can discard the last intact copy of a block (open)](bug-catch-up-discards-intact-block.md)
 - [`db check` listed a database that repair was restoring](bug-check-ignores-hints.md)
 - [`db check` listed a conflicting commit that had failed](bug-check-lists-failed-commit.md)
 - [`db check` listed a name that was being cloned again](bug-check-lists-recreated-clone.md)
+- [`db check` needed a node that was abandoned](bug-check-needs-abandoned-node.md)
 - [`db check` listed nothing for a block that every replica had lost](bug-check-omits-bad-blocks.md)
 - [Chosen rows hid a lost write](bug-chosen-rows-hide-damage.md)
 - [Reads after a large commit exceeded the memory budget](bug-chunk-reads-exceed-memory.md)
@@ -185,6 +190,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
 - [db compare gave up too early](bug-compare-gives-up.md)
 - [Concurrent `cluster add-node` commands wrote the same node](bug-concurrent-commands-share-node-id.md)
+- [A conflicting node stops new clients that know only the monitors (open)](bug-conflict-stops-new-clients.md)
 - [A connection's check passed after its database was handed over](bug-connection-check-misses-handover.md)
 - [One certificate's connections made nodes exit](bug-connections-end-nodes.md)
 - [Connectors reported success without a stored commit](bug-connectors-drop-failed-commit.md)
@@ -202,6 +208,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A dead app server's connections refused its successors](bug-dead-host-keeps-connections.md)
 - [A plain open evicted a live owner after a requester had died](bug-dead-requester-frees-lease.md)
 - [A commit that waited for its write rate stopped every database of the server](bug-delayed-commit-blocks-agent.md)
+- [A delete failed beside a snapshot whose log was lost](bug-delete-refuses-damaged-snapshot.md)
 - [A deleted clone's own rows stayed in the files of its source](bug-deleted-clone-stays-in-relatives.md)
 - [A deleted database's rows stayed on the nodes if its name was used again](bug-deleted-rows-stay-after-name-reuse.md)
 - [After a restore of the servers, a database was reported as missing](bug-description-merges-histories.md)
@@ -217,6 +224,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Repeated drains failed opens with "context canceled"](bug-drains-cancel-opens.md)
 - [The Go driver kept a lease after its last Close, and decoded URIs unlike SQLite](bug-driver-close-and-uri.md)
 - [Release 0.2.0 dropped the flag that protects a database after a loss](bug-earlier-release-drops-loss-flag.md)
+- [One start of release 0.2.1 made a node refuse its directory](bug-earlier-release-removes-marker.md)
 - [An early `node abandon` reported success, and the groups kept waiting](bug-early-abandon-ends-no-wait.md)
 - [A large commit succeeded with most rows on one disk](bug-early-chunks-lose-copies.md)
 - [An empty node that blank monitors have registered is a source](bug-empty-node-of-blank-monitors.md)
@@ -232,6 +240,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A failed read was taken for bad content](bug-failed-read-taken-for-bad-content.md)
 - [After a failed `RELEASE`, later writes succeeded without a commit](bug-failed-release-leaves-transaction-open.md)
 - [`PRAGMA picket_last_error` was empty after a failed reacquisition](bug-failed-reopen-has-no-cause.md)
+- [A fold's own truncation counted as damage](bug-false-truncation.md)
 - [A fenced `db delete --with-snapshots` destroyed later snapshots](bug-fenced-delete-destroys-snapshots.md)
 - [A first commit was taken for a purge](bug-first-commit-taken-for-purge.md)
 - [After the upgrade, one stopped node failed the opens in a cluster with an earlier loss](bug-first-open-after-loss-needs-every-node.md)
@@ -329,7 +338,9 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A refused delete had deleted a database with a broken log](bug-refused-delete-of-broken-log.md)
 - [A refused reopen made the other connections report `SQLITE_CORRUPT`](bug-refused-reopen-corrupts-size.md)
 - [A refused transaction over several databases was stored by half](bug-refused-transaction-is-stored.md)
+- [A rejoined member that restarted stopped its group](bug-rejoined-member-stops-its-group.md)
 - [A renamed shell continued after a failed `.open`](bug-renamed-shell-continues.md)
+- [Repair fell below its documented minimum](bug-repair-below-its-minimum.md)
 - [Repair copied unchanged blocks, and stored them again for each snapshot](bug-repair-copies-unchanged-blocks.md)
 - [Repair overwrote the last intact block](bug-repair-overwrote-last-intact-block.md)
 - [A replaced node's old process kept voting](bug-replaced-process-keeps-voting.md)
@@ -346,6 +357,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A returning node replaced later commits by unreported ones, or discarded those](bug-returning-node-with-unreported-writes.md)
 - [`revoke` succeeded, and a key still worked](bug-revoked-key-still-works.md)
 - [A revoked owner read its cache until its lease ended](bug-revoked-owner-reads-cache.md)
+- [A latency that keeps rising slows repair (open)](bug-rising-latency-slows-repair.md)
 - [The rollback hook deadlocked Python, and raised its exception in unrelated code](bug-rollback-hook-deadlocks-python.md)
 - [After one failed commit, pools stored halves of transactions](bug-rolled-back-transaction-continues.md)
 - [A running majority does not vote](bug-running-majority-does-not-vote.md)
@@ -380,6 +392,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The chunks of a transaction without a commit filled the disks](bug-uncommitted-chunks-stay.md)
 - [One unreadable chunk made a chunk log grow without limit](bug-unreadable-chunk-blocks-compaction.md)
 - [One unreadable record blocked a takeover](bug-unreadable-record-blocks-takeover.md)
+- [An unreadable commit blocked the resolution of its rival](bug-unreadable-rival-blocks-resolution.md)
 - [A monitor that could not serve the nodes kept the leadership](bug-unusable-leader-keeps-leading.md)
 - [Databases were used as if an accepted loss had not happened](bug-use-after-accepted-loss.md)
 - [Overlapping readers kept the WAL from restarting](bug-wal-never-restarts.md)
