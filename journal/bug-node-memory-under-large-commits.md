@@ -26,15 +26,20 @@ With the partial fix, the peaks were 398 to 425 MiB. A model that tested the cha
 
 Only four chunks at a time have an encoded copy. Without that, the peaks were 479 to 541 MiB.
 
-| Load, one run each on a busy machine | Before | After |
+| Load, on a busy machine | Before | After |
 |---|---|---|
-| 64 processes rewrite 5 MB | Peaks of 725 to 802 MiB, 579 commits | 470 to 479 MiB, 446 commits |
+| 64 processes rewrite 5 MB: the highest peak of each run | 763 to 825 MiB in four runs | 479, 487, 492, 498 and 539 MiB |
+| Their commits, in three alternating pairs of runs | 420, 419 and 623 | 536, 394 and 715 |
+| 48 processes commit 5 MB each, and a disk write takes 150 ms; two runs | 58 of 216 commits fail | 0 of 212 |
+| The slowest commit of 200 KB beside those | 0.84 s | 1.29 s |
 | 40 processes commit 8 MB each, and a disk write takes 75 ms | 9 of 107 commits fail | 0 of 132 |
 | 28 processes commit 2 MB each at 100 Mbit/s. The slowest commit of 200 KB from another server | 0.06 s | 0.05 s |
 
 The last two rows were measured before the limit on encoded copies.
 
-**Cost.** A node stores at most 48 MiB of parts at a time, not 128 parts, which can slow checkpoints on a disk with a high latency. The first row has 23% fewer commits, but the machine's load differed between the runs.
+**Cost.** A node stores at most 48 MiB of parts at a time, not 128 parts, which can slow checkpoints on a disk with a high latency.
 While a budget is full, a process's other bulk requests wait behind its own chunk or part, for up to 5 s or 1 s each. Beyond about 450 waiting connections, the limit on incomplete input closes some.
+
+**What remains.** One of the five runs exceeded the manual's 498 MiB by 8%. Smaller budgets were not tried, because one connection could then fill them.
 
 **Tests.** `TestUnansweredWritesTakeBoundedMemory` and the other tests of its file. `TestBufferGrowsOnlyToThePendingLimit` covers the buffers.
