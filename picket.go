@@ -160,6 +160,8 @@ type Conn struct {
 	hasFailedTransaction bool
 	// hasFailedBatch says that a failed call has begun the open transaction, if there is one.
 	hasFailedBatch bool
+	// hasFailedCall says that a call has failed in the open transaction, if there is one.
+	hasFailedCall bool
 	// wasBorrowedInTransaction says that a transaction was open when the pool last lent the connection.
 	wasBorrowedInTransaction bool
 	// expectsRollback lasts from the driver's rollback of that transaction to the next call, which may be the program's.

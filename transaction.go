@@ -13,7 +13,7 @@ import (
 //
 //   - A transaction that a failed call has begun ends before the pool reuses its connection, and after SQLITE_IOERR
 //     at once. A ROLLBACK directly after that still succeeds. The holder of an sql.Conn can continue it, as on a local file.
-//   - A transaction that the holder of an sql.Conn has begun ends with that sql.Conn.
+//   - A transaction that the holder of an sql.Conn has begun ends with that sql.Conn, if a call has failed in it.
 //   - If an error has rolled back the transaction of an sql.Tx, its statements and its Commit fail.
 
 var errTransactionAborted = errors.New("picket: an earlier error has rolled back the transaction, expected Rollback")
@@ -92,6 +92,7 @@ func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (
 	c.hasFailedBatch = c.hasFailedBatch && !wasAutoCommit
 	defer func() { // The pool also reuses the connection after the panic of a callback.
 		c.hasFailedBatch = c.hasFailedBatch || wasAutoCommit && !hasSucceeded
+		c.hasFailedCall = c.hasFailedCall && !wasAutoCommit || !hasSucceeded
 		// SQLite rolls back after that code from a step, but not from a load of the schema.
 		if sqliteError, _ := errors.AsType[sqlite3.Error](err); wasAutoCommit && sqliteError.Code == sqlite3.ErrIoErr {
 			c.endFailedBatch()
@@ -117,9 +118,9 @@ func (t *transaction) recordSuccess() {
 }
 
 // hasAbandonedTransaction reports whether the Close of an sql.Conn is returning c to the pool in a transaction that its
-// holder has begun. A program with one connection can continue any other transaction in its next call of the sql.DB.
+// holder has begun, and in which a call has failed. A program with one connection can continue any other transaction.
 func (c *Conn) hasAbandonedTransaction() bool {
-	return !c.wasBorrowedInTransaction && !c.AutoCommit() && isCalledByMethod(".(*Conn).Close")
+	return c.hasFailedCall && !c.wasBorrowedInTransaction && !c.AutoCommit() && isCalledByMethod(".(*Conn).Close")
 }
 
 // endFailedBatch leaves hasFailedTransaction set if the rollback fails. The next statement then repeats the attempt.

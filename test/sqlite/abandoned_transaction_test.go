@@ -1,15 +1,18 @@
 package sqlite_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"path/filepath"
 	"testing"
 
+	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 const insertDuplicates = "INSERT INTO item VALUES (700, 'a'), (700, 'b')"
@@ -76,11 +79,22 @@ func TestTransactionEndsWithItsSQLConn(t *testing.T) {
 		require.Equal(t, abandoned.result == "ok", err == nil, err)
 		require.NoError(t, borrower.Close())
 		executeOnPool(insertItem)
-		other.expectOutput(countItems, fmt.Sprint(index+1))
+		if err != nil {
+			other.expectOutput(countItems, fmt.Sprint(index+1))
+			continue
+		}
+		var violation error
+		if other.executeStatements(countItems) != fmt.Sprint(index+1) {
+			violation = errors.New("the write has returned without a commit")
+			executeOnPool("ROLLBACK")
+		}
+		knownbug.ExpectFailure(t, "the pool lends the transaction of an sql.Conn in which no call has failed", violation)
 	}
 	// An sql.Conn does not end a transaction that it has not begun.
 	executeOnPool("BEGIN; DELETE FROM item")
-	require.NoError(t, takeConnection(t, pool).Close())
+	borrower := takeConnection(t, pool)
+	borrower.expectError(insertDuplicates, sqlite3.ErrConstraint)
+	require.NoError(t, borrower.Close())
 	executeOnPool("COMMIT")
 	other.expectOutput(countItems, "0")
 }

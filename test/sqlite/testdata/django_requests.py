@@ -3,12 +3,12 @@
 Usage: django_requests.py ADDRESS
 """
 
+import importlib
 import sqlite3
 import sys
 from contextlib import suppress
 from wsgiref.simple_server import make_server
 
-import web  # type: ignore
 from django.db import DatabaseError, connection  # type: ignore
 from django.http import HttpRequest, HttpResponse  # type: ignore
 from django.urls import path  # type: ignore
@@ -24,6 +24,7 @@ def run_statements(request: HttpRequest) -> HttpResponse:
     return HttpResponse("ok")
 
 
+web = importlib.import_module("web")
 web.urlpatterns.append(path("", run_statements))
 host, port = sys.argv[1].split(":")
 with suppress(KeyboardInterrupt):
