@@ -11,15 +11,8 @@ import (
 // The monitors serve no map during a conflict, although four nodes run in their history.
 func TestKnownBugConflictStopsAClientThatKnowsOnlyMonitors(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.createStripes()
-		absent, restoreServers := s.getMember('E'), s.copyServersWithoutE()
-		s.databases = nil
-		s.commitInNewProcess(lostValues)
-		time.Sleep(witnessDelay)
-		absent.shutDownMachine()
-		restoreServers()
-		s.commitInNewProcess("N")
-		time.Sleep(witnessDelay)
+		absent, resume := s.getMember('E'), s.restoreServersWhilePaused('E', "", 0)
+		resume()
 		s.requireConflict(absent)
 		databases := s.startOperator()
 		defer databases.Close()
