@@ -52,6 +52,6 @@ The extension stays slower on such a machine. Half of its profile is `sched_yiel
 
 ## What remains
 
-- A replica still accepts a block that two peers have lost, if the node with the hint does not answer in that round.
+- Only an empty replica still accepts a block that two peers have lost while a node with a hint is silent.
 - A clone that was created without one replica has no base there, so hints are no third copy of its commits until repair.
 - Full disks refuse hints. A group whose members are all full cannot checkpoint while a replica is down.
