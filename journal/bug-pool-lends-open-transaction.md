@@ -17,11 +17,19 @@ A transaction does not outlast the user who has begun it. [An earlier attempt](b
 | Host | Sign |
 |---|---|
 | PHP | The server module's `deactivate`, which follows the destructors of a request |
-| Django | `close_if_unusable_or_obsolete`, in which Django may close the connection anyway. The extension wraps it before the first `BEGIN`, `SAVEPOINT` or script |
+| Django | The signals `request_started` and `request_finished`. The extension connects to them before the first `BEGIN`, `SAVEPOINT` or script |
 | HikariCP | The borrower's proxy is closed. The extension takes it from the stack when the transaction begins, and checks it before each preparation |
 | Go | The pool calls `IsValid` within the `Close` of an `sql.Conn`, and a call has failed in the transaction |
 
 The end of a PDO object was rejected as the sign: a function can create one for each statement of a transaction. The test does that.
+
+## Faults of the first version
+
+A model that tested the fix found two regressions and a gap.
+
+- It wrapped Django's `close_if_unusable_or_obsolete`. With `CONN_MAX_AGE=None` a job can call that within its transaction, and then stored only the second half, without an error.
+- The rollback crashed PHP on a connection of the class `SQLite3` whose close had failed beside a blob, because its authorizer had a freed object. That class has no persistent connections, and is now left out. Only the finder's script shows this.
+- A fatal error in an SQL function left a statement of `PDO::exec` running, so later requests' writes never committed. A reset would commit a part of that statement, so the extension interrupts the connection, which then fails until its worker exits.
 
 ## What remains
 

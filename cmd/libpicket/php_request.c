@@ -6,11 +6,13 @@
 
 #include <pthread.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/queue.h>
 
 #include "connection.h"
 #include "connector.h"
 #include "host.h"
+#include "trace_hook.h"
 
 typedef struct {
     void *unused[5];
@@ -40,9 +42,20 @@ static php_connection *find_next_connection(php_connection *previous) {
     return next;
 }
 
+// A fatal error in an SQL function leaves its statement running forever, so no later write would
+// commit. A reset would commit a part of that statement. The interrupt fails all later ones.
+static void fail_stuck_connection(sqlite3 *handle, const abi_function *slots) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    if (picket_find_running_kinds(&sqlite, handle) != 0 && picket_has_database(handle, slots)) {
+        (void)sqlite.exec(handle, "BEGIN; ROLLBACK", NULL, NULL, NULL); // It ends the write lock.
+        sqlite.interrupt(handle);
+    }
+}
+
 static int end_request(void) {
     for (php_connection *connection = NULL; (connection = find_next_connection(connection));) {
         (void)picket_end_abandoned_transaction(connection->handle, connection->slots);
+        fail_stuck_connection(connection->handle, connection->slots);
     }
     return next_deactivate != NULL ? next_deactivate() : 0;
 }
@@ -66,6 +79,13 @@ static void remove_connection(void *argument) {
 static void return_null(void *context, int argument_count, void **arguments) {}
 
 void picket_watch_php_requests(sqlite3 *handle, const abi_function *slots) {
+    // That class has no persistent connections. After a failed close, the callbacks of its
+    // connection refer to a freed object.
+    const char *class_name =
+        CALL_HOST(const char *, "get_active_class_name", (const char **))(NULL);
+    if (strncmp(class_name, "SQLite3", strlen("SQLite3")) == 0) {
+        return;
+    }
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, install_request_hook);
     php_connection *connection = NULL;

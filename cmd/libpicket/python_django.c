@@ -2,8 +2,8 @@
 // request. Django knows only those of atomic() and set_autocommit(), and with CONN_MAX_AGE the next
 // request's writes would join any other.
 //
-// Django calls the wrapped method before and after each request, and may close the connection in
-// it. So no correct program has a transaction there.
+// The test client of Django sends the same signals within its caller's transaction, but not from a
+// handler of django.core.
 #define _GNU_SOURCE
 #include "python_django.h"
 
@@ -13,13 +13,17 @@
 
 static const char wrap_method_script[] =
     "import sqlite3\n"
-    "original = backend.DatabaseWrapper.close_if_unusable_or_obsolete\n"
-    "def close_if_unusable_or_obsolete(self):\n"
-    "    original(self)\n"
-    "    if (isinstance(self.connection, sqlite3.Connection) and self.autocommit\n"
-    "            and not self.in_atomic_block and has_transaction(self.connection)):\n"
-    "        self.connection.rollback()\n"
-    "backend.DatabaseWrapper.close_if_unusable_or_obsolete = close_if_unusable_or_obsolete\n"
+    "from django.core import signals\n"
+    "from django.db import connections\n"
+    "def end_transactions(sender, **_):\n"
+    "    if not getattr(sender, '__module__', '').startswith('django.core.handlers.'):\n"
+    "        return\n"
+    "    for database in connections.all():\n"
+    "        if (isinstance(database.connection, sqlite3.Connection) and database.autocommit\n"
+    "                and not database.in_atomic_block and has_transaction(database.connection)):\n"
+    "            database.connection.rollback()\n"
+    "for signal in signals.request_started, signals.request_finished:\n"
+    "    signal.connect(end_transactions, weak=False, dispatch_uid='picket')\n"
     "backend.is_wrapped_by_picket = True\n";
 
 static void *has_transaction(void *unused, void *connection) {

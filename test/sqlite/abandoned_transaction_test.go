@@ -57,6 +57,10 @@ func TestTransactionEndsWithItsRequest(t *testing.T) {
 			require.Equal(t, "ok", sendRequest("BEGIN", insertItem, "ROLLBACK", "BEGIN", insertItem, "COMMIT"))
 			reader.expectOutput(countItems, fmt.Sprint(2*index+2))
 		}
+		if server == "PHP" {
+			fetchPage(t, http.MethodGet, address, "/?fatal")
+			require.Equal(t, "failed", sendRequest(insertItem), "the write could not commit")
+		}
 	})
 }
 

@@ -141,6 +141,24 @@ func TestBlockedStatementOfOtherThreadKeepsItsError(t *testing.T) {
 	})
 }
 
+// The outer statement waits in its busy handler until the timer has run.
+const functionWriteScript = `import sqlite3, sys, threading
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+writer, other = (sqlite3.connect("file:orders?vfs=picket", 60, uri=True, isolation_level=None, check_same_thread=False) for _ in range(2))
+writer.executescript("CREATE TABLE item AS SELECT 1 AS id; CREATE TABLE log(id); CREATE TEMP TABLE copy(id)")
+writer.create_function("write_log", 0, lambda: writer.execute("INSERT INTO log VALUES (1)").rowcount)
+other.execute("BEGIN EXCLUSIVE")
+threading.Timer(0.3, other.rollback).start()
+writer.execute("INSERT INTO copy SELECT write_log() FROM item")
+print(other.execute("SELECT count(*) FROM log").fetchone()[0])`
+
+func TestFunctionWritesAfterItsStatementHasWaited(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, "1", harness.MustRunCommand(t, startCluster(t).NewCommand(harness.RequirePython(t), "-c", functionWriteScript, harness.BuildExtension(t))))
+}
+
 // VACUUM clears the trace mask while it runs. The first one meets a lock.
 func TestVacuumKeepsTraceCallback(t *testing.T) {
 	t.Parallel()

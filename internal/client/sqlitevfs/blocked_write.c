@@ -118,7 +118,9 @@ int picket_watch_blocked_write(picket_file *file, int code) {
 int picket_check_blocked_write(picket_file *file) {
     static const char cause[] = "a write that has got SQLITE_BUSY is still active, expected its "
                                 "sqlite3_reset before the next write";
-    if (file->blocked.write == NULL) {
+    // If the callback can reset a blocked write, the recorded one has got its lock after a wait.
+    if (file->blocked.write == NULL || (picket_is_trace_hook_installed(&file->blocked.hook) &&
+                                        !file->blocked.may_have_other_thread)) {
         return ABI_OK;
     }
     rowless_statements statements = count_rowless_statements(file);

@@ -9,7 +9,7 @@ import sys
 from contextlib import suppress
 from wsgiref.simple_server import make_server
 
-from django.db import DatabaseError, connection  # type: ignore
+from django.db import DatabaseError, close_old_connections, connection  # type: ignore
 from django.http import HttpRequest, HttpResponse  # type: ignore
 from django.urls import path  # type: ignore
 
@@ -17,6 +17,7 @@ from django.urls import path  # type: ignore
 def run_statements(request: HttpRequest) -> HttpResponse:
     try:
         for sql in request.GET.getlist("sql[]"):
+            close_old_connections()  # A helper can call it within a transaction.
             with connection.cursor() as cursor:
                 (cursor.executescript if ";" in sql else cursor.execute)(sql)
     except (DatabaseError, sqlite3.Error):
