@@ -29,7 +29,7 @@ A model that tested the fix found these:
 - A full `/dev/shm` failed each new worker's open with `takeover=1`. The worker now allocates the file's first page, or else uses a memory file (`TestNewWorkerUsesTakeoverBesideAFullDirectory`). Beyond 85 databases it still needs space there.
 - With a memory file, a restart of the agent suffices to lose the claims of a hidden worker. This is open. The agent would have to create the file and pass it to the worker.
 
-It also found an older bug, which is open. A new agent counts only the connections that it has seen, so one close ends a claim beside an idle connection (`TestKnownBugCloseEndsTheClaimOfAnIdleConnection`). The worker would have to say which close is its last.
+It also found [an older bug](bug-close-ends-claim-of-idle-connection.md).
 
 ## Test
 

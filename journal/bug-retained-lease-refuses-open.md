@@ -19,3 +19,4 @@ Against a live owner, `SQLITE_BUSY` and a command's refusal come after at least 
 ## Test
 
 `TestOpenOutlastsTheRetentionOfAnAgent` failed before. It replaces an expected failure whose open had `lock_timeout=0`.
+That test simulates the agent. `TestDefaultOpenFollowsTheRetentionOfAnAgent` has a real agent's retention and release, without a renewal.

@@ -218,7 +218,7 @@ func TestLossByAnotherWorkerCountsForTheServer(t *testing.T) {
 	successor.MustExecute(insertItem(3))
 }
 
-func TestKnownBugCloseEndsTheClaimOfAnIdleConnection(t *testing.T) {
+func TestCloseKeepsTheClaimOfAnIdleConnection(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
 	host := cluster.NewHost()
@@ -235,9 +235,18 @@ func TestKnownBugCloseEndsTheClaimOfAnIdleConnection(t *testing.T) {
 	require.NoError(t, errors.Join(err, connections[0].Close()))
 	successor := cluster.StartClient(harness.Driver, "orders?lock_timeout=60s")
 	successor.MustExecute(insertItem(2))
-	_, _ = host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0").Execute(selectItems) // SQLITE_BUSY is right.
-	_, err = successor.Execute(insertItem(3))
-	knownbug.ExpectFailure(t, "a server takes a database back although one of its connections has lost it", err)
+	expectError(t, host.StartClient(harness.Extension, takeoverURI+"&lock_timeout=0"), sqlclient.CodeBusy, "", selectItems)
+	successor.MustExecute(insertItem(3))
+}
+
+// The worker keeps running, and the lease outlasts the test, so only the agent's release after the retention lets the open succeed.
+func TestDefaultOpenFollowsTheRetentionOfAnAgent(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--lease", "10m")
+	worker := cluster.NewHost().StartClient(harness.Extension, "orders?share=host")
+	worker.MustExecute("CREATE TABLE item(id)", insertItem(1))
+	worker.MustClose()
+	cluster.StartClient(harness.Driver, "orders").ExpectOutput(selectItems, "1")
 }
 
 func TestKnownBugCloseWithoutALeaseCountsAsALoss(t *testing.T) {

@@ -148,7 +148,7 @@ func (c *claimRegistry) addConnection(use claimUse, state ClaimState, mark volum
 	return nil
 }
 
-// removeConnection follows addConnection with claimInUse. Unless isClosed, the worker still has the connection.
+// removeConnection follows addConnection with claimInUse. Unless isClosed, the worker still has a connection that connectionCounts omits.
 func (c *claimRegistry) removeConnection(use claimUse, isClosed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

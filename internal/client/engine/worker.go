@@ -69,7 +69,7 @@ func (w *Worker) ServeCall(c Call) (Reply, error) {
 	if c.Operation == engineabi.OpClose {
 		f.abortTransaction()
 		f.database.removeConnection(f)
-		w.removeFile(c.Handle, f, true)
+		w.removeFile(c.Handle, f, !c.getFlag())
 		return Reply{}, nil
 	}
 	if err := f.importCall(&c); err != nil {
@@ -84,7 +84,7 @@ func (w *Worker) ServeCall(c Call) (Reply, error) {
 	return reply, nil
 }
 
-// removeFile takes isClosed for a file whose connection the worker has closed.
+// removeFile takes isClosed for a file whose connection the worker has closed, unless one of another session uses its claim.
 func (w *Worker) removeFile(handle uint32, f *file, isClosed bool) {
 	database := f.database
 	if f.hasClaim {

@@ -60,6 +60,7 @@ const (
 	OpWriteSpill
 	OpTruncateSpill
 
+	// OpClose has the Argument that a connection of another session of the worker uses the same claim of takeover=1.
 	OpClose
 	// OpRead has the Argument that only a missing block has kept the glue from reading the cache. A Result of 1 then
 	// says that the payload is not filled, and that the glue must try the cache again.

@@ -15,6 +15,8 @@ struct picket_channel {
     bool is_used, is_waiting;
     uintptr_t thread; // That of the last start of a transaction. See picket_mark_transaction.
     bool has_wal;
+    const picket_database_record
+        *claim;            // NULL unless it has opened that for writing with takeover=1.
     bool has_reported_end; // Of the session. A rollback must not replace that cause.
 };
 
@@ -45,6 +47,7 @@ picket_channel *picket_open_channel(const char *config_path, char *error);
 void picket_mark_transaction(picket_channel *channel, bool has_wal);
 bool picket_may_use_session(picket_session *session);
 bool picket_map_database(picket_channel *channel, picket_shared_memory *memory);
+bool picket_has_claim_in_other_session(const picket_channel *channel);
 void picket_close_channel(picket_channel *channel);
 bool picket_set_waiting(picket_channel *channel, bool is_waiting);
 bool picket_poll_closure(picket_session *session, int milliseconds);

@@ -313,6 +313,24 @@ bool picket_map_database(picket_channel *channel, picket_shared_memory *memory) 
                     PROT_READ | PROT_WRITE) == 0;
 }
 
+// Reports whether a connection that channel's agent may never have seen uses the same claim.
+bool picket_has_claim_in_other_session(const picket_channel *channel) {
+    if (channel == NULL || channel->claim == NULL) {
+        return false;
+    }
+    bool has_claim = false;
+    pthread_mutex_lock(&mutex);
+    for (picket_session *session = sessions; session != NULL; session = session->next) {
+        for (int index = 0; session != channel->session && index < session->channel_count;
+             index++) {
+            picket_channel *other = &session->channels[index];
+            has_claim |= other->is_used && LOAD(other->claim) == channel->claim;
+        }
+    }
+    pthread_mutex_unlock(&mutex);
+    return has_claim;
+}
+
 void picket_close_channel(picket_channel *channel) {
     if (channel->database_memory != NULL && channel->database_memory != MAP_FAILED) {
         munmap(channel->database_memory, DATABASE_MEMORY_SIZE);

@@ -144,11 +144,18 @@ void picket_attach_file(picket_file *file, const picket_attachment *attachment) 
     file->session_status = channel != NULL ? &channel->session->memory->state.status : &own_status;
     file->queue = channel != NULL ? channel->memory->queue : NULL;
     file->queue_capacity = channel != NULL ? sizeof channel->memory->queue : 0;
+    const char *takeover = file->vfs->sqlite.uri_parameter(file->name, "takeover");
+    if (channel != NULL && !file->is_reader && takeover != NULL && strcmp(takeover, "1") == 0) {
+        STORE(channel->claim, file->record);
+    }
 }
 
 int picket_detach_file(picket_file *file) {
     picket_finish_scan_report(file);
-    int code = LOAD(*file->session_status) >= SESSION_DRAINING ? CALL_FILE(file, OP_CLOSE) : ABI_OK;
+    int code = LOAD(*file->session_status) >= SESSION_DRAINING
+                   ? CALL_FILE(file, OP_CLOSE,
+                               .argument = picket_has_claim_in_other_session(file->channel))
+                   : ABI_OK;
     if (file->channel == NULL) {
         free(file->queue);
         return code;
