@@ -35,8 +35,7 @@ A local file with `journal_mode=OFF` is exempt once it has spilled pages before 
 The old content of those pages is gone, and a refusal makes SQLite or the program roll back, which corrupts the file. So both commits proceed. `TestWriteBesideSpilledUnjournaledFile` shows it.
 The spill can precede every call to the VFS in that transaction. Refusing or delaying all spills was rejected: it would fail, or hold in memory, each large export from Picket to such a file.
 
-With `journal_mode=OFF` a spill is final, so the guard still refuses the one that a read causes in a shared cache. `TestSpillOfSharedLocalCacheIsNotRefused` shows it.
-Asking `sqlite3_txn_state` whether the cache's user is its writer was rejected without a build: during a backup that user can belong to another thread, whose mutex the call takes.
+The same holds for [the spill that a read causes in a shared cache](bug-shared-cache-spill-is-refused.md).
 
 ## Cost
 

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // openCursor leaves query at its first row, and returns a function that closes it.
@@ -127,13 +126,14 @@ func TestSpillOfSharedLocalCacheIsNotRefused(t *testing.T) {
 		reader.executeStatements(createItems, "ATTACH '"+uri+"&vfs=unix' AS other", "BEGIN", insertItem)
 		writer.executeStatements("BEGIN", insertItems("entry", 20, 3000), "PRAGMA cache_size=5")
 		_, err := reader.ExecContext(t.Context(), "SELECT max(value) FROM lookup")
-		if journalMode == "off" {
-			knownbug.ExpectFailure(t, "a read spills another connection's pages of a shared cache with journal_mode=OFF", err)
-			return
-		}
 		require.NoError(t, err)
 		reader.executeStatements("COMMIT")
 		writer.executeStatements("COMMIT")
+		reader.expectOutput("SELECT count(*) FROM item, entry", "20")
+
+		// The guard still applies once the reader is the cache's writer.
+		reader.executeStatements("BEGIN", insertItem, insertItems("entry", 1, 1))
+		reader.expectError("COMMIT", sqlite3.ErrIoErr)
 		reader.expectOutput("SELECT count(*) FROM item, entry", "20")
 	})
 }

@@ -373,6 +373,7 @@ void picket_resume_exclusive_mode(picket_file *file);
 sqlite_pager *picket_find_pager(picket_vfs *vfs, sqlite3 *connection, const char *schema);
 sqlite_pager *picket_find_temporary_pager(const sqlite_pager *own, abi_file *database);
 void picket_enable_locking(picket_file *file);
+bool picket_is_used_by_non_writer(const sqlite_pager *pager);
 bool picket_has_changes(const sqlite_pager *pager);
 bool picket_has_irreversible_changes(const sqlite_pager *pager);
 

@@ -101,6 +101,9 @@ static bool has_provisional_reads(const picket_file *file) {
 }
 
 static int check_final_write(const file_guard *guard) {
+    if (picket_is_used_by_non_writer(guard->pager)) {
+        return ABI_OK; // A read is spilling the pages of another connection's transaction.
+    }
     uint64_t key = (uintptr_t)get_connection(guard);
     if (picket_find_file(KEY_GUARDED_CONNECTION, key, has_committable_changes) != NULL) {
         return CALL_ENGINE(guard->vfs, OP_REFUSE_LOCAL_COMMIT);

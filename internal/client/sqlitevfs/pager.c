@@ -68,6 +68,20 @@ void picket_enable_locking(picket_file *file) {
     file->has_enabled_locks = pager->noLock == 0;
 }
 
+// Reports whether another connection than the current user of a shared cache has its write
+// transaction. Is for a write of pager. Returns false for an unknown layout.
+bool picket_is_used_by_non_writer(const sqlite_pager *pager) {
+    enum {
+        LEAF_OVERHEAD = 35
+    }; // https://www.sqlite.org/fileformat.html#cell_payload_overflow_pages
+    const sqlite_btree *btree = pager->pBusyHandlerArg;
+    bool is_known = btree->pageSize == pager->pageSize &&
+                    btree->usableSize == btree->pageSize - pager->nReserve &&
+                    btree->maxLeaf == btree->usableSize - LEAF_OVERHEAD;
+    return is_known && btree->mutex != NULL && btree->pWriter != NULL &&
+           *btree->pWriter != btree->db;
+}
+
 // pager has a write transaction. NULL counts as changed.
 bool picket_has_changes(const sqlite_pager *pager) {
     return pager == NULL || pager->eState != PAGER_WRITER_LOCKED;

@@ -14,10 +14,22 @@ enum { PAGER_JOURNALMODE_OFF = 2, PAGER_JOURNALMODE_WAL = 5 };
 typedef struct sqlite_pager sqlite_pager;
 typedef int sqlite_page_getter(sqlite_pager *pager, uint32_t page_number, void **page, int flags);
 
-// The start of BtShared.
+// The start of BtShared. Only picket_is_used_by_non_writer may read the fields after db.
 typedef struct {
     sqlite_pager *pPager;
     sqlite3 *db; // With a shared cache, the connection that is using it.
+    void *pCursor, *pPage1;
+    uint8_t openFlags, autoVacuum, incrVacuum, bDoTruncate, inTransaction, max1bytePayload,
+        nReserveWanted;
+    uint16_t btsFlags, maxLocal, minLocal, maxLeaf, minLeaf;
+    uint32_t pageSize, usableSize, nTransaction, nPage;
+    void *pSchema;
+    abi_function xFreeSchema;
+    void *mutex; // Only a shared cache has one. SQLITE_OMIT_SHARED_CACHE omits nRef to pWriter.
+    void *pHasContent;
+    int nRef;
+    void *pNext, *pLock;
+    sqlite3 **pWriter; // A Btree, which starts with its connection.
 } sqlite_btree;
 
 // The names are SQLite's. The fields after xGet are left out.
