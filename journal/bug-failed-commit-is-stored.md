@@ -34,8 +34,7 @@ With a local super-journal SQLite ignores the errors of the second phase, so a d
 keeps its unknown outcome. That needs a local main database, and write locks on two other databases in a rollback mode.
 A failure of the local disk in a later phase gives `SQLITE_IOERR`, whose outcome is unknown anyway. The commit then stays, and SQLite discards its cache.
 
-If a WAL commit fails at the deletion of Picket's super-journal, SQLite undoes its frames. A `SQLITE_DEBUG` build asserts that none is of page 1, and aborts, which it did not with 0.2.0.
-A build without assertions rolled back correctly in 300 combinations of an outage. No fix was attempted, because it would move the commit point. `TestDebugBuildRollsBackRevokedCommit` shows it.
+A `SQLITE_DEBUG` build [stores a WAL commit at its frame](bug-debug-build-aborts.md) beside Picket's super-journal too.
 
 ## Cost
 

@@ -1,17 +1,15 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
-// The commit fails at the deletion of the super-journal, so SQLite undoes a frame of page 1, which it asserts never to do.
+// SQLite asserts that no rollback undoes a frame of page 1, so the commit must fail before the deletion of the super-journal.
 func TestDebugBuildRollsBackRevokedCommit(t *testing.T) {
 	t.Parallel()
 	programPath := compileCWithDriverSQLite(t, getSourcePath("test/sqlite/testdata/commands.c"), "-DSQLITE_DEBUG")
@@ -29,9 +27,10 @@ func TestDebugBuildRollsBackRevokedCommit(t *testing.T) {
 	refuseRequests(proxies, true, false)
 	_, err := fmt.Fprintln(c.input, "try COMMIT")
 	require.NoError(t, err)
-	var violation error
-	if !c.answers.Scan() {
-		violation = errors.New("the program has ended at COMMIT")
-	}
-	knownbug.ExpectFailure(t, "a SQLITE_DEBUG build asserts that no rollback undoes a frame of page 1", violation)
+	require.True(t, c.answers.Scan(), "the program has ended at COMMIT")
+	require.Equal(t, "10", c.answers.Text(), "expected SQLITE_IOERR")
+	refuseRequests(proxies, false, false)
+	require.Equal(t, "0", c.runCommand("SELECT count(*) FROM other.entry"))
+	require.Equal(t, "1", c.runCommand("BEGIN IMMEDIATE; INSERT INTO other.entry VALUES (zeroblob(50000)); COMMIT; SELECT count(*) FROM other.entry"))
+	require.Equal(t, "ok", c.runCommand("PRAGMA other.integrity_check"))
 }

@@ -37,21 +37,28 @@ static other_writers inspect_other_writers(picket_file *file) {
     return others;
 }
 
+// Reports whether a rollback may follow the first phase. A debug build of SQLite asserts that none
+// undoes a frame of page 1, so its WAL commits are stored as beside a local super-journal.
+static bool may_undo_commit(picket_file *file) {
+    return file->wal == NULL || !picket_has_compile_option(file, "DEBUG");
+}
+
 // The VFS gets no call for a super-journal beside a local main database, and SQLite then ignores
 // the errors of the second phase. So the first phase is the last one that can store the commit.
 static int choose_mode(picket_file *file, const other_writers *others, bool has_super_journal,
                        bool prefers_deferral) {
+    bool has_own_super_journal = file->index_entries[KEY_SUPER_JOURNAL_NAME].key != 0;
     if (others->has_changes || has_super_journal) {
         picket_void_temporary_records(file);
     }
     if (others->has_changes) {
         return COMMIT_REFUSED;
     }
-    if (file->index_entries[KEY_SUPER_JOURNAL_NAME].key != 0) {
+    if (has_own_super_journal && may_undo_commit(file)) {
         return COMMIT_DEFERRED;
     }
     // An error of the second phase could not undo that of an earlier database either.
-    if (has_super_journal || others->has_earlier_temporary) {
+    if (has_super_journal || has_own_super_journal || others->has_earlier_temporary) {
         return others->has_later_io ? COMMIT_MISORDERED : COMMIT_NOW;
     }
     return others->has_later || prefers_deferral ? COMMIT_DEFERRED : COMMIT_NOW;

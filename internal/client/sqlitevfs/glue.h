@@ -361,6 +361,7 @@ uint32_t picket_get_indexed_page_number(const picket_wal_index *index, abi_int64
 int picket_guard_provisional_reads(picket_file *file);
 
 // locking_mode.c
+bool picket_has_compile_option(picket_file *file, const char *option);
 int picket_replace_page_getter(picket_file *file, sqlite_page_getter *getter, bool is_required);
 int picket_handle_locking_mode(picket_file *file, char **arguments);
 int picket_follow_default_mode(picket_file *file);

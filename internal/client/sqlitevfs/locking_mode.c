@@ -20,7 +20,7 @@ static bool has_exclusive_wal(const picket_file *file) {
     return file->wal != NULL && file->wal->is_exclusive;
 }
 
-static bool has_compile_option(picket_file *file, const char *option) {
+bool picket_has_compile_option(picket_file *file, const char *option) {
     const abi_routines *sqlite = &file->vfs->sqlite;
     return sqlite->compileoption_used != NULL && sqlite->compileoption_used(option);
 }
@@ -179,7 +179,7 @@ int picket_replace_page_getter(picket_file *file, sqlite_page_getter *getter, bo
     if (file->pager->xGet == getter) {
         return ABI_OK;
     }
-    if (has_compile_option(file, "TEST")) {
+    if (picket_has_compile_option(file, "TEST")) {
         return is_required ? CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT) : ABI_OK;
     }
     file->original_getter = file->pager->xGet;
@@ -211,7 +211,7 @@ int picket_suspend_exclusive_mode(picket_file *file) {
     bool has_foreign_main = has_attachments && picket_has_foreign_main(file);
     sqlite_pager *pager = picket_get_pager(file);
     if (pager == NULL) { // That is safe only if set_exclusive_mode declines every way to set it.
-        return has_foreign_main || has_compile_option(file, "DEFAULT_LOCKING_MODE=1")
+        return has_foreign_main || picket_has_compile_option(file, "DEFAULT_LOCKING_MODE=1")
                    ? CALL_ENGINE(file->vfs, OP_REFUSE_PAGER_LAYOUT)
                    : ABI_OK;
     }
