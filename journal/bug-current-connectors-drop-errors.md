@@ -17,7 +17,8 @@ That alone failed with `opcache.jit=function`, whose code bypasses the hook. The
 
 ## What remains
 
-From Node.js 22 on, V8 can clear the hook's exception in an iterator's `return()`. That concerns version 12 under `process.dlopen`, which was tested only on Node.js 20. An addon that runs SQLite in other threads gets no hook.
+From Node.js 22 on, V8 can clear the hook's exception in an iterator's `return()`. Version 12 under `process.dlopen` then returns the row of a failed commit (`TestKnownBugBundledAddonHidesFailedCommitOfIterator`).
+With `require` it reports the failure. No fix was attempted, because the extension finds the methods to wrap only in the module cache. An addon that runs SQLite in other threads gets no hook, and was not tested.
 Under PHP's JIT compiler, `fetchAll()` still drops an error of SQL itself, such as an overflow, as on a local file.
 
 ## Cost

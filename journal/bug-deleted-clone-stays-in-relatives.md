@@ -31,6 +31,7 @@ That costs up to one more write of the base, a fold of its users, and up to 256 
 
 A copy still shares run files above 1 MiB with the sibling that it starts from, and those can have that sibling's rows. `TestKnownBugCopySharesLargeRunFilesOfASibling` shows it.
 Rows also stay while the disk is full, if the deleted clone's name is in use again within seconds, and in a window that was copied while a clone of the deleted one still needed them.
+`TestKnownBugReusedNameKeepsRowsOfADeletedClone` and `TestKnownBugCopiedWindowKeepsRowsOfADeletedClone` show the last two.
 Sending the frozen base and the differences separately would end all of these, but would store those run files once for each clone.
 
 ### An attempt that was discarded

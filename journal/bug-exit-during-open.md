@@ -23,6 +23,7 @@ An exit takes 2 s longer while an open waits for another owner or for the cluste
 The Go runtime aborts if it cannot create a thread. The first open therefore creates and ends 16 threads, and fails if it cannot (`TestThreadLimitFailsTheFirstOpen`). That does not cover a limit that is reached later.
 The runtime creates threads on demand, one for each blocked system call, so no reserve would suffice, and one in each worker would itself use up a shared limit. It has handed a processor to the new thread before the call, so waiting for a free one would hang the host.
 `TestKnownBugThreadLimitAbortsTheHost` shows it. Another thread of the host can also take the descriptors between the check and the start.
+If it leaves three or four, the host aborts (`TestKnownBugLossOfDescriptorsInFirstOpenAbortsTheHost`).
 
 ## Tests
 

@@ -18,6 +18,7 @@ Continuing whenever all foreign records are empty was rejected. A successor that
 ## What remains
 
 For the same reason, a contender that dies after its barrier has reached a majority ends the ownership: the nodes hold exactly what a successful open leaves.
+`TestKnownBugFailedOpenEndsOwnership` shows it.
 
 ## A requester that died during a handover
 

@@ -47,11 +47,10 @@ Each log in an inventory has one more position.
 
 ### What remains
 
-Since release 0.3.0, the wait follows only a loss that an earlier release has accepted and not searched (`TestRuleUnsearchedLossOfEarlierReleaseWaitsForEveryNode`). The rest of this page describes release 0.2.1.
+Since release 0.3.0, the wait follows only a loss that an earlier release has accepted and not searched (`TestRuleUnsearchedLossOfEarlierReleaseWaitsForEveryNode`). That is no known issue: the upgrade has a step that waits for the search, and the status is `unavailable` and names the node. The rest of this page describes release 0.2.1.
 
 The wait remains if a node is down from the command on, or stops before the next audit, and in a group with a database that has lost commits, until that is deleted. The status shows each case.
 The first two cannot be avoided: the stopped node has a later replica in one history and none in another, and all running machines are the same in both. The last is a simplification, since the map has one flag for each group.
-`TestKnownBugFirstOpenBesideLostCommitsNeedsStoppedNode` shows it.
 
 ## Tests
 

@@ -22,6 +22,7 @@ One read of the log for each such name, which fails if the record's group has no
 ## What remains
 
 The size and the LSN in a list can still be those of a commit with an unknown outcome, and so can the existence of a new database while its owner has the lease.
+`TestKnownBugListShowsFailedCommit` shows both. No fix was attempted: deciding them needs a read of the log of each database with a record above its checkpoint.
 
 ## Test
 

@@ -44,6 +44,7 @@ The same holds after a failed `ROLLBACK TO` in a transaction that `SAVEPOINT` be
 The prototype also had a strict variant, which refused one of nine correct retry sequences, and each autocommit write without a `ROLLBACK`.
 
 With `transaction_mode=IMMEDIATE`, sqlite-jdbc's `commit()` throws `SQLITE_BUSY` for its next `BEGIN` although the commit is stored, as on a local file.
+`TestKnownBugJavaReportsBusyForStoredCommit` shows it with the lock of an attached file. No fix was attempted.
 
 ## Cost
 

@@ -53,5 +53,6 @@ The extension stays slower on such a machine. Half of its profile is `sched_yiel
 ## What remains
 
 - Only an empty replica still accepts a block that two peers have lost while a node with a hint is silent.
-- A clone that was created without one replica has no base there, so hints are no third copy of its commits until repair.
-- Full disks refuse hints. A group whose members are all full cannot checkpoint while a replica is down.
+- Full disks refuse hints. While a replica is down and both standbys are full, only two disks have space, so checkpoints and then commits fail, as three copies require. They resume when a standby has space (`TestRuleCheckpointWaitsForSpaceOnAStandby`).
+
+A clone that is created without one replica no longer lacks a third copy. It copies its shards, so the hints have every block (`TestPromiseCommitToCloneWithoutAReplicaSurvivesLossOfTheOthers`).

@@ -2,12 +2,25 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
+
+// openIfExists opens and closes the database, and reports whether it exists.
+func (s *scenario) openIfExists(databases operator) bool {
+	opened, err := databases.volumes.Open(s.ctx, survivorDatabaseName, quorum.OpenOptions{})
+	if err == nil {
+		s.requireSuccess("close", opened.Close(s.ctx))
+	} else {
+		s.requireError("open", err, quorum.ErrNotFound)
+	}
+	return err == nil
+}
 
 // Only A has the record of a deletion that has failed. A command that reports the database as deleted must make that final.
 func TestCommandsAgreeWithNextOpenOnDeletionOfMinority(t *testing.T) {
@@ -48,13 +61,7 @@ func TestCommandsAgreeWithNextOpenOnDeletionOfMinority(t *testing.T) {
 				isReported := reportsDatabase(s, databases)
 				unblock()
 				s.getMember('A').killProcess()
-				opened, err := databases.volumes.Open(s.ctx, survivorDatabaseName, quorum.OpenOptions{})
-				if err == nil {
-					s.requireSuccess("close", opened.Close(s.ctx))
-				} else {
-					s.requireError("open", err, quorum.ErrNotFound)
-				}
-				s.requireEqual("the command has reported the database", isReported, err == nil)
+				s.requireEqual("the command has reported the database", isReported, s.openIfExists(databases))
 			})
 		})
 	}
@@ -104,4 +111,49 @@ func TestListNeedsNoCopyOfARecordThatFollowsACreation(t *testing.T) {
 		s.requireSuccess("list", err)
 		s.requireEqual("number of databases", len(summaries), 1)
 	})
+}
+
+// Only A has the last record, and the next open misses A.
+func TestKnownBugListShowsFailedCommit(t *testing.T) {
+	for name, failCommit := range map[string]func(*scenario, operator){
+		"growth": func(s *scenario, writer operator) {
+			owner := s.requireOpen(writer, survivorDatabaseName)
+			defer s.blockMessages(selectTypes("BCDE", &wire.Append{}))()
+			s.requireError("commit", commitBlock(owner, 'a'), quorum.ErrUnknownOutcome)
+			writer.client.Close()
+			_ = owner.Close(s.ctx) // Its client has ended.
+		},
+		"creation": func(s *scenario, writer operator) {
+			defer s.blockMessages(selectTypes("BCDE", &wire.Append{}))()
+			defer s.blockMessages(selectTypes("", &wire.Release{}))() // The lease stays, as after a crash.
+			ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+			defer cancel()
+			_, err := writer.volumes.Open(ctx, survivorDatabaseName, quorum.OpenOptions{Creates: true})
+			s.requireEqual("the open has failed", err != nil, true)
+			writer.client.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenarioWith(t, useLongLease, func(s *scenario) {
+				writer, databases := s.startOperator(), s.startOperator()
+				defer writer.Close()
+				defer databases.Close()
+				listSizes := func(blockedMembers string) string {
+					defer s.blockMessages(selectTypes(blockedMembers, &wire.Probe{}, &wire.ListLocks{}))()
+					summaries, _, err := databases.ListDatabases(s.ctx, survivorDatabaseName)
+					s.requireSuccess("list", err)
+					var sizes []uint64
+					for _, summary := range summaries {
+						sizes = append(sizes, summary.Size)
+					}
+					return fmt.Sprint(sizes)
+				}
+				failCommit(s, writer)
+				sizes := listSizes("DE")
+				s.getMember('A').killProcess()
+				s.openIfExists(databases)
+				knownbug.ExpectFailure(t, "a list shows a commit that the next open discards", checkEqual(sizes, listSizes("A")))
+			})
+		})
+	}
 }

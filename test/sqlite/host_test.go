@@ -99,6 +99,24 @@ func TestKnownBugThreadLimitAbortsTheHost(t *testing.T) {
 	knownbug.ExpectFailure(t, "a limit on threads aborts the host", err)
 }
 
+// With too few descriptors for the extension's own start the open fails, so the test tries each count up to the abort.
+func TestKnownBugLossOfDescriptorsInFirstOpenAbortsTheHost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	programPath := compileC(t, getSourcePath("test/sqlite/testdata/descriptor_race.c"))
+	var output []byte
+	var err error
+	for freeCount := 0; freeCount < 6 && err == nil; freeCount++ {
+		command := cluster.NewCommand(programPath, harness.BuildExtension(t), strconv.Itoa(freeCount))
+		command.Dir = t.TempDir()
+		output, err = command.CombinedOutput()
+	}
+	if err != nil {
+		require.Regexp(t, "runtime: (epollcreate|eventfd) failed with 24", string(output))
+	}
+	knownbug.ExpectFailure(t, "the host aborts if its last descriptors are taken during the first open", err)
+}
+
 func TestFailureInExclusiveModeLeavesWholeTransactions(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -57,6 +57,57 @@ func TestKnownBugPoolLendsAnOpenTransaction(t *testing.T) {
 	})
 }
 
+// The lock of an attached file stands for another writer that gets its turn between COMMIT and BEGIN IMMEDIATE.
+func TestKnownBugJavaReportsBusyForStoredCommit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	creator := openConnection(t, cluster, "orders")
+	creator.executeStatements(createItems)
+	creator.close()
+	arguments := buildJavaCommand(t, harness.BuildExtension(t), "file:orders?vfs=picket", "commit")
+	command := cluster.NewCommand(arguments[0], arguments[1:]...)
+	command.Dir = t.TempDir()
+	code := harness.MustRunCommand(t, command)
+	require.Contains(t, []string{"0", "5"}, code)
+	expectStored(cluster, "orders", countItems, "1")
+	var violation error
+	if code != "0" {
+		violation = errors.New("commit() has thrown SQLITE_BUSY, and its row is stored")
+	}
+	knownbug.ExpectFailure(t, "sqlite-jdbc reports the failure of its next BEGIN as that of a commit", violation)
+}
+
+// buildAddonForNode22 compiles the sources of better-sqlite3 12 in modulePath.
+func buildAddonForNode22(t *testing.T, modulePath string) string {
+	t.Helper()
+	addonPath, objectPath := filepath.Join(t.TempDir(), "better_sqlite3.node"), filepath.Join(t.TempDir(), "sqlite3.o")
+	runCommand(t, harness.NewCommand(t, "cc", "-w", "-c", "-fPIC", "-fvisibility=hidden", "-DSQLITE_THREADSAFE=2", "-DSQLITE_ENABLE_FTS5", "-DSQLITE_ENABLE_COLUMN_METADATA",
+		"-o", objectPath, modulePath+"/deps/sqlite3/sqlite3.c"))
+	runCommand(t, harness.NewCommand(t, harness.RequireTool(t, "c++"), "-std=c++20", "-w", "-shared", "-fPIC", "-DBUILDING_NODE_EXTENSION", "-Wl,-Bsymbolic",
+		"-I", requireInstalledPath(t, "bin/node/include/node"), "-I", modulePath+"/deps/sqlite3", "-o", addonPath, modulePath+"/src/better_sqlite3.cpp", objectPath))
+	return addonPath
+}
+
+// From Node.js 22 on, the iterator's return() clears the exception of the rollback hook.
+func TestKnownBugBundledAddonHidesFailedCommitOfIterator(t *testing.T) {
+	t.Parallel()
+	modulePath := requireInstalledPath(t, "examples/node/node_modules/better-sqlite3")
+	addonPath, extensionPath := buildAddonForNode22(t, modulePath), buildOutageExtension(t)
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	creator := openConnection(t, cluster, "orders")
+	creator.executeStatements(createItems)
+	creator.close()
+	command := cluster.NewCommand(requireNodeWithSQLite(t), getSourcePath("test/sqlite/testdata/outages.js"), extensionPath, "file:orders?vfs=picket", modulePath, addonPath, "dlopen")
+	command.Dir = t.TempDir()
+	command.Env = append(command.Env, "PICKET_LOG=off", "SQLITE_USE_URI=1", "OUTAGE_PATH="+filepath.Join(command.Dir, "outage"))
+	output, err := command.CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), "Missing expected exception: function readFirstRow")
+	}
+	expectStored(cluster, "orders", "SELECT group_concat(DISTINCT value) FROM item", "stored")
+	knownbug.ExpectFailure(t, "better-sqlite3 12 under process.dlopen on Node.js 22 returns the row of a failed commit", err)
+}
+
 // Each program opens its database as the manual shows, and checks the errors of its calls.
 // It commits three rows with the value "stored", and no other.
 func TestRecipesStoreOnlyReportedCommits(t *testing.T) {

@@ -99,6 +99,33 @@ func TestKnownBugDeletionLosesTheClaimsOfAHiddenWorker(t *testing.T) {
 	knownbug.ExpectFailure(t, "a deletion of the agent's files loses the claims of an idle worker that /proc hides", violation)
 }
 
+// A worker with a read-only mount has a memory file. Its name without the directory stands for a worker that /proc hides.
+func TestKnownBugRestartLosesTheMemoryFileOfAHiddenWorker(t *testing.T) {
+	t.Parallel()
+	restartAgent := func(isHidden bool) []engine.ClaimState {
+		directory, key := t.TempDir(), engine.ServerKey{1}
+		name := claimFilePrefix + "worker"
+		if !isHidden {
+			name = filepath.Join(directory, name)
+		}
+		descriptor, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC)
+		require.NoError(t, err)
+		worker := os.NewFile(uintptr(descriptor), name)
+		defer func() { require.NoError(t, worker.Close()) }()
+		require.NoError(t, errors.Join(worker.Chmod(0o600), unix.Flock(descriptor, unix.LOCK_EX)))
+		holder, err := findClaimFiles(directory).addFile(getDescriptorPath(worker))
+		require.NoError(t, err)
+		require.NoError(t, holder.UpdateClaim(key, func(claim *engine.Claim) { claim.State = 3 }))
+		return listStates(t, findClaimFiles(directory), key)
+	}
+	require.Equal(t, []engine.ClaimState{3}, restartAgent(false))
+	var violation error
+	if len(restartAgent(true)) == 0 {
+		violation = errors.New("the next agent has found no claim, expected 1")
+	}
+	knownbug.ExpectFailure(t, "a restart of the agent loses the claims in the memory file of an idle worker that /proc hides", violation)
+}
+
 func TestFileThatOtherUsersCanOpenHasNoClaims(t *testing.T) {
 	t.Parallel()
 	directory, key := filepath.Join(t.TempDir(), "agent"), engine.ServerKey{1}

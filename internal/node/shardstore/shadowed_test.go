@@ -191,3 +191,34 @@ func TestKnownBugCopySharesLargeRunFilesOfASibling(t *testing.T) {
 		knownbug.ExpectFailure(t, "a deleted clone's rows stay in a run file that its sibling shares", f.findRows(rows))
 	})
 }
+
+// The peer has the new clone before its pass, which takes that clone for the writer of the base.
+func TestKnownBugReusedNameKeepsRowsOfADeletedClone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createCloneFamily(t)
+		first, rows := f.addClone(f.source, "a", 13)
+		second, _ := f.addClone(f.source, "b", 20)
+		f.copyClones(first, second)
+		require.NoError(t, errors.Join(f.origin.DropShard(first.Key, math.MaxUint64), f.peer.DropShard(first.Key, math.MaxUint64)))
+		recreated, _ := f.addClone(f.source, "a", 21)
+		f.copyClones(recreated)
+		knownbug.ExpectFailure(t, "a deleted clone's rows stay if its name is used again", f.findRows(rows))
+		require.NoError(t, errors.Join(second.VerifyCurrent(f.peer.Store), recreated.VerifyCurrent(f.peer.Store)))
+	})
+}
+
+// The pass after the first deletion copies the window for other rows of that clone, which its own clone has replaced.
+func TestKnownBugCopiedWindowKeepsRowsOfADeletedClone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := createCloneFamily(t)
+		first, rows := f.addClone(f.source, "a", 13, 14)
+		child, _ := f.addClone(first, "z-child", 14)
+		second, _ := f.addClone(f.source, "b", 20)
+		f.copyClones(first, second, child)
+		require.NoError(t, f.peer.DropShard(first.Key, math.MaxUint64))
+		require.Error(t, f.findRows(rows), "its own clone still has them")
+		require.NoError(t, f.peer.DropShard(child.Key, math.MaxUint64))
+		knownbug.ExpectFailure(t, "a deleted clone's rows stay in a window that was copied while its own clone needed them", f.findRows(rows))
+		require.NoError(t, second.VerifyCurrent(f.peer.Store))
+	})
+}

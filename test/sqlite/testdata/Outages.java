@@ -1,5 +1,5 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint]
+// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint | commit]
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -227,6 +227,24 @@ public class Outages {
         }
     }
 
+    // Prints the result code of a commit whose next BEGIN meets the lock of an attached file.
+    static void commitBeforeLockedBegin(String url) throws Exception {
+        try (var holder = DriverManager.getConnection("jdbc:sqlite:other.db?transaction_mode=IMMEDIATE");
+                var connection = DriverManager.getConnection(url + "&busy_timeout=0"); var statement = connection.createStatement()) {
+            statement.execute("ATTACH 'file:other.db?vfs=unix' AS other");
+            connection.setAutoCommit(false);
+            insertItem(connection, "stored");
+            connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(TransactionMode.IMMEDIATE);
+            holder.setAutoCommit(false);
+            try {
+                connection.commit();
+                System.out.println(0);
+            } catch (SQLException failure) {
+                System.out.println(failure.getErrorCode());
+            }
+        }
+    }
+
     // No call of the VFS fails.
     static void checkConflict(String url) throws Exception {
         var pool = new HikariDataSource(); // With its proxies, this frame has no object of sqlite-jdbc.
@@ -260,6 +278,10 @@ public class Outages {
     public static void main(String[] arguments) throws Exception {
         try (var loader = DriverManager.getConnection("jdbc:sqlite::memory:?enable_load_extension=true")) {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
+        }
+        if (arguments.length > 2 && arguments[2].equals("commit")) {
+            commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1]);
+            return;
         }
         if (arguments.length > 2) {
             writeAfterAbandonedTransaction("jdbc:sqlite:" + arguments[1], arguments[2]);
