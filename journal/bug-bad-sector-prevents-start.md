@@ -23,24 +23,27 @@ That is the [known limit](log-recovery.md#limits) of a corrupt last batch, which
 A manifest is now read only as far as its header claims, because no write would replace a bad sector in a page that a larger manifest has left.
 The files `map`, `witness` and `watermark` were already optional.
 
-## A sector among the entries
-
-Treating such a sector as a wrong checksum at once was rejected. An error that passes, on three nodes of a group, would lose commits that all three disks still have,
-and [no time limit tells it from a lasting one](bug-failed-read-taken-for-bad-content.md). A second log beside the unchanged one would have needed a merge of the two.
-
-The node asks the cluster instead. After such a failure it stops voting, and checks that every other member of every group votes and has no stale shard.
-Only then does it start again, mark the log as damaged and zero the page, or empty the replica with the unreadable image file. The rest is the repair of a corrupt disk.
-Two nodes with read errors each wait for the other, and change nothing.
-
 ## What remains
 
-The start still fails while another node is down or behind, or without a leading monitor, and so does one with more than 64 bad pages in a log.
+A bad sector in the written part of a log, or in the page where its next entry would begin, still fails the start, as an unreadable image file does. The error names the file.
+The node's data is then rebuilt from its peers by starting it on an empty directory.
+
+Treating such a sector as a wrong checksum was rejected. The start would drop the entries and mark the disk as no source, for good. An error that passes, on three nodes of a group,
+would then lose commits that all three disks still have, and [no time limit tells it from a lasting one](bug-failed-read-taken-for-bad-content.md).
+A safe version would keep the log unchanged until the peers have supplied everything, which needs a second log beside it.
 
 ## Cost
 
-A start that fails for this reason takes 15 s longer. One transient read error can make a node catch up as after corruption.
+None.
 
 ## Tests
 
-`TestOpenPassesOnlyBadPagesBeyondTheEnd`, `TestOpenKeepsBadPageAfterCorruptEntry`, `TestFailedReadsOfOpenLoseNothing`, `TestOpenReplacesOneUnreadableManifest`,
-`TestUnreadableIdentityIsReplacedOnlyBesideItsMarker`, `TestOpenDiscardsBadPageAmongEntries`, `TestNodeStartsWithBadSector` and `TestNodesWithTransientReadErrorsDiscardNothing`.
+`TestOpenPassesOnlyBadPagesBeyondTheEnd`, `TestOpenKeepsBadPageAfterCorruptEntry`, `TestFailedReadsOfOpenLoseNothing`, `TestOpenReplacesOneUnreadableManifest` and
+`TestUnreadableIdentityIsReplacedOnlyBesideItsMarker`. `TestOpenPassesBadPageAmongEntries` is an expected failure.
+
+## A fix that was undone
+
+A node discarded an unreadable page among its entries, or an image file, once every other member of every group voted and had no stale shard.
+A model that tested it lost an acknowledged commit in two of two runs. One of three nodes had missed the commit and still voted, another's copy had a flipped bit, and the third started during a read error that later passed. It zeroed the only intact copy.
+
+A member's vote does not show that it has each record, and no peer's copy was read. A fix has to keep the page's bytes until the node has caught up in every group.

@@ -6,6 +6,8 @@
 
 **Fix.** `recovery-marked/` holds a directory, so its removal fails with a warning. The store then counts as one that has lost its marker file.
 
+**A bug of the fix.** A model that tested it found that an upgraded node did not start on a full disk, which has no block for the new directory. That error is now ignored (`TestDirectoryOfRelease030OpensOnFullDisk`).
+
 **What remains.** A directory that only release 0.3.0 has used lacks that entry until a later release starts on it.
 
 **Cost.** Five more empty directories.

@@ -19,7 +19,7 @@ const (
 func (n *Node) loadHints() {
 	options := wal.Options{
 		SegmentSize: cmp.Or(n.options.SegmentSize, defaultHintSegmentSize), ErasureInterval: n.options.ErasureInterval,
-		Logger: n.options.Logger, OnFatalError: n.options.OnFatalError, DiscardsBadPages: n.options.DiscardsBadSectors,
+		Logger: n.options.Logger, OnFatalError: n.options.OnFatalError,
 	}
 	for {
 		err := n.hints.Load(hintDirectory, options)

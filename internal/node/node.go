@@ -65,8 +65,6 @@ type Options struct {
 	AntiEntropyInterval time.Duration
 	// ErasureInterval is wal.Options.ErasureInterval for all logs.
 	ErasureInterval time.Duration
-	// DiscardsBadSectors follows an exit with ErrUnreadable. Start then fails unless the other nodes have all data; see bad_sector.go.
-	DiscardsBadSectors bool
 	// MemorySize is that of the machine or the cgroup in bytes, or 0 if it is unknown.
 	MemorySize int64
 	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
@@ -154,11 +152,6 @@ func Start(options Options) (*Node, error) {
 		return nil, errors.New("no monitor is configured")
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	if options.DiscardsBadSectors {
-		if err := awaitRedundancy(&options); err != nil {
-			return nil, err
-		}
-	}
 	stalls := &disk.StallDetector{FileSystem: options.FileSystem}
 	options.FileSystem = stalls
 	bootID := rand.New(rand.NewPCG(options.Seed, uint64(options.ID))).Uint64() | 1
@@ -173,7 +166,7 @@ func Start(options Options) (*Node, error) {
 	options.Network = transport.BindHistory(options.Network, dataDisk)
 	locks, err := logstore.Open(options.FileSystem, "locks", logstore.Options{
 		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval,
-		BeginWrite: dataDisk.BeginWrite, DiscardsBadPages: options.DiscardsBadSectors,
+		BeginWrite: dataDisk.BeginWrite,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the lock store: %w", err)
@@ -214,7 +207,7 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions := n.options.ShardOptions
 	shardOptions.Layout, shardOptions.SegmentSize, shardOptions.ErasureInterval = layout, n.options.SegmentSize, n.options.ErasureInterval
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
-	shardOptions.GetCommitLogSize, shardOptions.DiscardsBadSectors = n.locks.GetLiveSize, n.options.DiscardsBadSectors
+	shardOptions.GetCommitLogSize = n.locks.GetLiveSize
 	if n.shards, err = shardstore.New(n.disk.GuardWrites(), shardDirectory, shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}

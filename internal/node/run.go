@@ -35,9 +35,9 @@ func Run(ctx context.Context, configuration *config.Node, configPath string, run
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("this node cannot notice that its machine resumes from a snapshot", "error", err)
 	}
-	for discardsBadSectors := false; ; {
-		err := runProcess(ctx, configuration, configPath, machineGeneration, running, discardsBadSectors, logger)
-		if discardsBadSectors = !discardsBadSectors && errors.Is(err, ErrUnreadable); !discardsBadSectors && !errors.Is(err, ErrHistoryChanged) {
+	for {
+		err := runProcess(ctx, configuration, configPath, machineGeneration, running, logger)
+		if !errors.Is(err, ErrHistoryChanged) {
 			return err
 		}
 		logger.Warn("starting again", "reason", err)
@@ -46,7 +46,7 @@ func Run(ctx context.Context, configuration *config.Node, configPath string, run
 
 // runProcess is Run for one boot ID.
 func runProcess(
-	ctx context.Context, configuration *config.Node, configPath string, machineGeneration *atomic.Uint64, running *atomic.Pointer[Node], discardsBadSectors bool, logger *slog.Logger,
+	ctx context.Context, configuration *config.Node, configPath string, machineGeneration *atomic.Uint64, running *atomic.Pointer[Node], logger *slog.Logger,
 ) (err error) {
 	tlsConfig, err := configuration.LoadTLS()
 	if err != nil {
@@ -81,7 +81,7 @@ func runProcess(
 		Zone: configuration.Zone, Weight: configuration.Weight,
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), MachineGeneration: machineGeneration, Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
-		MemorySize: sysmemory.ReadStatus().TotalSize, DiscardsBadSectors: discardsBadSectors,
+		MemorySize: sysmemory.ReadStatus().TotalSize,
 		ShardOptions: shardstore.Options{
 			MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20)),
 			FoldConcurrency: runtime.GOMAXPROCS(0) / 2,

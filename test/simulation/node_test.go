@@ -54,9 +54,6 @@ type nodeHost struct {
 	refusalCount   int
 	// allowsReplacedExit makes node.ErrReplaced such a refusal.
 	allowsReplacedExit bool
-	// badSector, unless it is nil, makes node.ErrUnreadable such a refusal, which sets discardsBadSectors or clears it again, as node.Run and its supervisor do.
-	badSector          *badSector
-	discardsBadSectors bool
 	// damageTime is when the disk last lost durable data, or in the future if it may hold corrupt data.
 	damageTime time.Time
 	// corruptedProcess ran when the disk was last corrupted. Only a later process must find all of the damage.
@@ -97,10 +94,7 @@ func (h *nodeHost) startProcess() {
 	}
 	options.WatermarkMemory, options.RepairOptions.RepairRate, options.RepairOptions.MinRebuildSize = h.memory, h.cluster.RepairRate, h.cluster.MinRebuildSize
 	options.ShardOptions.Seed, options.RepairOptions.InspectedBlockCount = options.Seed, 1
-	options.MachineGeneration, options.DiscardsBadSectors = &h.generation, h.discardsBadSectors
-	if h.badSector != nil {
-		options.FileSystem = badSectorDisk{h.disk, h.badSector}
-	}
+	options.MachineGeneration = &h.generation
 	if labels := h.changedLabels; labels != nil {
 		options.Zone, options.Rack, options.HostLabel = labels.zone, labels.rack, labels.host
 	}
@@ -158,9 +152,7 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 func (h *nodeHost) countRefusal(err error) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isUnreadable := h.badSector != nil && errors.Is(err, node.ErrUnreadable)
-	h.discardsBadSectors = isUnreadable && !h.discardsBadSectors
-	isExpected := isUnreadable || h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced) ||
+	isExpected := h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced) ||
 		h.generation.Load() > 0 && errors.Is(err, node.ErrResumed)
 	if !isExpected {
 		return false

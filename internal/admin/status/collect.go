@@ -122,7 +122,7 @@ func fetchMap(ctx context.Context, network transport.Network, endpoints []transp
 	results := make(chan result, len(endpoints))
 	for _, endpoint := range endpoints {
 		go func() {
-			m, err := FetchServerMap(ctx, network, endpoint)
+			m, err := fetchServerMap(ctx, network, endpoint)
 			results <- result{m, err}
 		}()
 	}
@@ -222,8 +222,7 @@ func (c *collector) queryNodes(ctx context.Context, nodes []placement.Node) {
 	requests.Wait()
 }
 
-// FetchServerMap returns the map of a node or of the leading monitor.
-func FetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, err error) {
+func fetchServerMap(ctx context.Context, network transport.Network, endpoint transport.Endpoint) (m *placement.Map, err error) {
 	reply, err := transport.Fetch[*wire.MapUpdate](ctx, network, endpoint, transport.ClassControl, &wire.GetMap{})
 	if err == nil {
 		m, err = m.ApplyUpdate(&reply.Update)

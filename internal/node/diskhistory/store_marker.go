@@ -104,7 +104,15 @@ func (s *storeDirectory) storeMarker(fileSystem disk.FileSystem, name string) er
 	if err := renameMarkers(fileSystem, s.path, &s.markerNames, name); err != nil {
 		return err
 	}
-	return cmp.Or(fileSystem.SyncDirectory(s.path), fileSystem.CreateDirectory(path.Join(s.path, markedDirectoryName, markedEntryName)))
+	markedPath := path.Join(s.path, markedDirectoryName)
+	if err := cmp.Or(fileSystem.SyncDirectory(s.path), fileSystem.CreateDirectory(markedPath)); err != nil {
+		return err
+	}
+	// A directory of release 0.3.0 lacks the entry, and must open on a full disk.
+	if err := fileSystem.CreateDirectory(path.Join(markedPath, markedEntryName)); !durable.IsDiskFullError(err) {
+		return err
+	}
+	return nil
 }
 
 func (t *Tracker) storeMarkers(previousID, nextID uint64) error {

@@ -73,6 +73,25 @@ func TestInterruptedRecoveriesCauseNoRefusal(t *testing.T) {
 	}
 }
 
+// fullDisk has no block for a directory in markedDirectoryName.
+type fullDisk struct{ disk.FileSystem }
+
+func (d fullDisk) CreateDirectory(directoryPath string) error {
+	if path.Base(directoryPath) == markedEntryName {
+		return syscall.ENOSPC
+	}
+	return d.FileSystem.CreateDirectory(directoryPath)
+}
+
+func TestDirectoryOfRelease030OpensOnFullDisk(t *testing.T) {
+	fileSystem := fullDisk{memdisk.New(memdisk.Options{})}
+	for range 2 {
+		tracker, err := OpenTracker(fileSystem, initialRecoveryID)
+		require.NoError(t, err)
+		require.EqualValues(t, initialRecoveryID, tracker.GetRecoveryID())
+	}
+}
+
 // The start of release 0.2.1 calls os.Remove for each name in shards/files/ that no shard has.
 func TestDirectoryOpensAfterStartOfRelease021(t *testing.T) {
 	directoryPath := t.TempDir()

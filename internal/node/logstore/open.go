@@ -23,7 +23,6 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 	s.encoders.New = func() any { return &encoder{} }
 	logOptions := wal.Options{
 		SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError,
-		DiscardsBadPages: options.DiscardsBadPages,
 	}
 
 	var err error

@@ -35,8 +35,6 @@ type Options struct {
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.
 	ErasureInterval time.Duration
-	// DiscardsBadPages is wal.Options.DiscardsBadPages.
-	DiscardsBadPages bool
 	// BeginWrite, if set, returns the history that must be durable no later than the next mutation, or nil. It must not block.
 	BeginWrite func() *placement.History
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/pumice-fleetworks/picket/internal/node/wal"
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 )
 
@@ -188,10 +187,8 @@ func (s *Store) loadImage(key Key, loaded *image) error {
 		return err
 	}
 	data := make([]byte, size)
-	if err := file.readPadded(data, 0); isShortage(err) {
+	if err := file.readPadded(data, 0); err != nil {
 		return err
-	} else if err != nil {
-		return fmt.Errorf("%w: %w", wal.ErrUnreadable, err)
 	}
 	if xxh3.Hash(data) != loaded.checksum {
 		return fmt.Errorf("%w: %s has checksum %x, expected %x", errInvalidFile, file.path, xxh3.Hash(data), loaded.checksum)

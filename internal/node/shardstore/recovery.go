@@ -22,7 +22,6 @@ func (s *Store) recoverShards(ctx context.Context) (err error) {
 	}
 	logOptions := wal.Options{
 		SegmentSize: s.options.SegmentSize, ErasureInterval: s.options.ErasureInterval, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
-		DiscardsBadPages: s.options.DiscardsBadSectors,
 	}
 	replay := s.startReplayer(ctx)
 	log, openErr := wal.Open(s.fileSystem, s.logDirectory, logOptions, replay.queueEntry)

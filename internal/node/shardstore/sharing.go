@@ -7,8 +7,6 @@ import (
 	"math/big"
 	"slices"
 	"sync"
-
-	"github.com/pumice-fleetworks/picket/internal/node/wal"
 )
 
 // fileReferences counts the users of the files that shards share. It is rebuilt from the headers by each Open.
@@ -182,7 +180,7 @@ func (s *Store) recoverReferences(shards []*shard) (causes map[*shard]error, err
 		if shard.header.Image == nil {
 			continue
 		}
-		if err := s.loadImage(shard.key, shard.header.Image); errors.Is(err, errInvalidFile) || s.options.DiscardsBadSectors && errors.Is(err, wal.ErrUnreadable) {
+		if err := s.loadImage(shard.key, shard.header.Image); errors.Is(err, errInvalidFile) {
 			causes[shard] = err
 		} else if err != nil {
 			return nil, fmt.Errorf("read the image of %v: %w", shard.key, err)

@@ -54,8 +54,6 @@ type Options struct {
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.
 	ErasureInterval time.Duration
-	// DiscardsBadSectors is wal.Options.DiscardsBadPages. It also makes Recover empty a replica whose image file is unreadable.
-	DiscardsBadSectors bool
 	// MemoryBudget is the size in bytes of unfolded deltas at which folds start.
 	// Writers wait at 1.5 to 2 times that size. A larger budget saves block writes and
 	// lengthens a restart; see journal/shard-storage.md. The default follows the disk and

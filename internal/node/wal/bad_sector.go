@@ -48,34 +48,18 @@ func (s *scanner) findBadPage(position, size uint64) error {
 // A batch is written only when the previous one is durable. So the log ends where the
 // readable bytes after an entry have no other, unless a later entry proves that to be damage.
 func (s *scanner) skipUnreadableEntry(position uint64, err error) error {
-	if len(s.badPages) > maxBadPageCount {
+	if len(s.badPages) > maxBadPageCount || position < s.durableEnd || position <= alignUp(s.log.end, disk.Alignment) {
 		return err
-	}
-	if position < s.durableEnd || position <= alignUp(s.log.end, disk.Alignment) {
-		return s.discardUnreadableEntries(err)
 	}
 	s.skippedErr = err
 	return nil
 }
 
-// discardUnreadableEntries returns err, the failure to read what may be entries, unless the options let it count as damage.
-func (s *scanner) discardUnreadableEntries(err error) error {
-	if !s.log.options.DiscardsBadPages {
-		return err
-	}
-	if !s.hasDiscardedEntries {
-		s.log.reportDamage("a page is unreadable", "error", err)
-	}
-	s.hasDiscardedEntries = true
-	return nil
-}
-
-// overwriteBadPages makes the disk replace the sectors of those pages that no entry has reached yet, or whose entries are discarded.
-// It follows the manifest that records the damage, and precedes any append, so that no later Open finds those entries again.
-func (l *Log) overwriteBadPages(reader *scanner) error {
-	for _, page := range reader.badPages {
-		if (page.position >= l.end || reader.hasDiscardedEntries) && page.position < l.getPreparedEndLocked() {
-			l.options.Logger.Warn("overwriting an unreadable page of the log", "error", page.err)
+// overwriteBadPages makes the disk replace the sectors of those pages that no entry has reached yet.
+func (l *Log) overwriteBadPages(pages []badPage) error {
+	for _, page := range pages {
+		if page.position >= l.end && page.position < l.getPreparedEndLocked() {
+			l.options.Logger.Warn("overwriting an unreadable page beyond the end of the log", "error", page.err)
 			if err := l.editPiece(page.position, page.position+disk.Alignment, func(p piece) { clear(p.data) }); err != nil {
 				return err
 			}

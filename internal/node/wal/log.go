@@ -53,8 +53,6 @@ type Options struct {
 	WaitsForCompaction bool
 	// MustExist reports a log that has to be created as damaged.
 	MustExist bool
-	// DiscardsBadPages makes Open zero the unreadable pages that may have entries, and report damage, instead of failing with ErrUnreadable.
-	DiscardsBadPages bool
 	// ErasureInterval is the unit of the delays of EraseEntries and EraseDeadEntries, or 0 for the default.
 	ErasureInterval time.Duration
 	Logger          *slog.Logger

@@ -69,7 +69,7 @@ func (l *Log) recoverState(replay func(Location, []byte) error) error {
 	if err := l.beginRun(); err != nil {
 		return err
 	}
-	if err := l.overwriteBadPages(reader); err != nil {
+	if err := l.overwriteBadPages(reader.badPages); err != nil {
 		return err
 	}
 	if err := l.removeUnlistedFiles(existingNumbers); err != nil {

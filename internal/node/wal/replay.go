@@ -18,8 +18,7 @@ type scanner struct {
 	durableEnd uint64
 	badPages   []badPage
 	// skippedErr is the failure of a read that the scanner has taken to be beyond the end of the log.
-	skippedErr          error
-	hasDiscardedEntries bool
+	skippedErr error
 }
 
 // readBytes returns size bytes at position, which are valid until the next call.
@@ -136,9 +135,7 @@ func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Lo
 			l.reportDamage("entries are missing", "start", l.end, "end", position)
 		}
 		if reader.skippedErr != nil {
-			if err := reader.discardUnreadableEntries(reader.skippedErr); err != nil {
-				return err
-			}
+			return reader.skippedErr
 		}
 		l.end = searchStart
 		location := l.addEntryLocked(position, h.size)
