@@ -131,7 +131,7 @@ func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardR
 			continue
 		}
 		for index := range log.Records {
-			if err := archive.ValidateRecord(&log.Records[index].Record); err != nil {
+			if err := archive.ValidateRecord(&log.Records[index]); err != nil {
 				return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
 			}
 		}

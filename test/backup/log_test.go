@@ -238,7 +238,7 @@ func TestNodesDoNotNameARevokedService(t *testing.T) {
 	}
 }
 
-// No service gets a large transaction, or the commits of a process that exits while none runs.
+// No service gets a large transaction whose owner exits before the service answers, or the commits of a process that exits while none runs.
 func TestLogHasEveryCommit(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
@@ -271,6 +271,15 @@ func TestLogHasEveryCommit(t *testing.T) {
 	expectGap("a process that exits during a restart of the backup service leaves a gap", insertRows(1), func() { s.startService() })
 }
 
+func (s faultySite) refuseWrites(keyPart string) {
+	s.server.setFaults(func(request objectRequest) fault {
+		if request.Method == http.MethodPut && strings.Contains(request.key, keyPart) {
+			return plainNotFound
+		}
+		return noFault
+	})
+}
+
 func TestOwnerResendsWhatAKilledServiceHasNotStored(t *testing.T) {
 	t.Parallel()
 	s := startFaultySite(t)
@@ -279,21 +288,13 @@ func TestOwnerResendsWhatAKilledServiceHasNotStored(t *testing.T) {
 	running.waitUntilCurrent()
 	s.waitForAnnouncements()
 	// The bucket takes no log from the first service, and no point from its successor.
-	refuseWrites := func(keyPart string) {
-		s.server.setFaults(func(request objectRequest) fault {
-			if request.Method == http.MethodPut && strings.Contains(request.key, keyPart) {
-				return plainNotFound
-			}
-			return noFault
-		})
-	}
-	refuseWrites("production/")
+	s.refuseWrites("production/")
 	s.StartClient(harness.Driver, "orders").MustExecute(insertRows(1))
 	// They are the barrier and the commit.
 	running.waitForMetric("log_records", func(count float64) bool { return count >= 2 })
 	require.NoError(t, running.Process.Kill())
 	_, _ = running.Process.Wait()
-	refuseWrites("/series/")
+	s.refuseWrites("/series/")
 	s.startService()
 	expected, path := s.hashDatabase("orders"), filepath.Join(t.TempDir(), "restored.db")
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {

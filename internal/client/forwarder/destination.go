@@ -95,6 +95,20 @@ func (d *destination) removeBatches() (batches []batch) {
 
 func (d *destination) dropBatches() { releaseBatches(d.removeBatches()) }
 
+// tryDropChunks drops the newest waiting record with chunks, and reports whether there was one.
+func (d *destination) tryDropChunks() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index, dropped := range slices.Backward(d.batches) {
+		if dropped.HasChunks() {
+			d.batches, d.size = slices.Delete(d.batches, index, index+1), d.size-dropped.size
+			releaseBatches([]batch{dropped})
+			return true
+		}
+	}
+	return false
+}
+
 func (d *destination) suspendSending() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -157,6 +171,10 @@ func (d *destination) runSender() {
 		}
 		if d.returnBatches(batches); d.failureTime.IsZero() {
 			d.failureTime = startTime
+		}
+		// The link may be too slow for a record with chunks, which would then block all others.
+		for time.Since(startTime) >= transport.CallTimeout && d.tryDropChunks() {
+			continue
 		}
 		if clock.Sleep(client.GetContext(), retryDelay) != nil {
 			d.dropBatches()

@@ -210,6 +210,7 @@ func dispatchBatches(destinations []*destination, name string, batches []batch) 
 }
 
 // dropExcessBatches empties the fullest destinations, so that a slow service causes no gap in the logs of the others.
+// It first drops their records with chunks, so that large transactions cause no gap in the logs of other databases.
 func (f *Forwarder) dropExcessBatches() {
 	for {
 		totalSize := 0
@@ -223,6 +224,8 @@ func (f *Forwarder) dropExcessBatches() {
 			}
 			return
 		}
-		slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }).dropBatches()
+		if fullest := slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }); !fullest.tryDropChunks() {
+			fullest.dropBatches()
+		}
 	}
 }

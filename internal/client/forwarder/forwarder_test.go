@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -52,6 +53,10 @@ func (n *fakeNetwork) receiveRecords(request *wire.ForwardRecords, reply *wire.R
 }
 
 func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
+	if forwarded, isForwarded := request.(*wire.ForwardRecords); isForwarded && endpoint.Address == "slow" && slices.ContainsFunc(forwarded.Logs, wire.ForwardedLog.HasChunks) {
+		time.AfterFunc(transport.CallTimeout, func() { completion.Complete(nil, os.ErrDeadlineExceeded) })
+		return
+	}
 	var delay time.Duration
 	n.mutex.Lock()
 	services, isPaused := slices.Clone(n.services), endpoint.Address == "paused" || n.pausedAddress != "" && endpoint.Address == n.pausedAddress

@@ -31,6 +31,8 @@ type Queue struct {
 	batches []batch
 	// lastRecordCount is that of the latest batch that the dispatcher has taken.
 	lastRecordCount int
+
+	staged stagedChunks
 }
 
 // batch is immutable once it has left its queue.
@@ -47,35 +49,40 @@ func (f *Forwarder) NewQueue(name string) *Queue {
 
 // AddRecord copies a committed record, or drops it. It never waits for a service. isLate is wire.TimedRecord.IsLate.
 func (q *Queue) AddRecord(record *wire.Record, isLate bool) {
-	if q.forwarder.isEnabled() && record.IsSelfContained() {
-		q.appendRecord(record, isLate)
+	if !q.forwarder.isEnabled() || !record.IsSelfContained() {
+		return
+	}
+	if !record.HasChunkIndex() {
+		q.appendRecord(wire.TimedRecord{Record: *record, IsLate: isLate})
+	} else if chunks := q.takeChunks(record); chunks != nil {
+		q.appendRecord(wire.TimedRecord{Record: *record, IsLate: isLate, Chunks: chunks})
 	}
 }
 
 // AddDeletion reports that of a snapshot. The queue must get no record.
 func (q *Queue) AddDeletion() {
 	if q.forwarder.isEnabled() {
-		q.appendRecord(&wire.Record{}, false)
+		q.appendRecord(wire.TimedRecord{})
 	}
 }
 
-func (q *Queue) appendRecord(record *wire.Record, isLate bool) {
+func (q *Queue) appendRecord(timed wire.TimedRecord) {
 	f := q.forwarder
-	timed := wire.TimedRecord{Record: *record, Time: f.client.Clock().Microseconds(), IsLate: isLate}
+	timed.Time = f.client.Clock().Microseconds()
 	size := timed.EstimateSize()
-	if queuedSize := f.queuedSize.Add(int64(size)); queuedSize > maxQueuedSize {
+	if queuedSize := f.queuedSize.Add(int64(size)); queuedSize > maxQueuedSize || size > wire.MaxForwardedSize {
 		f.queuedSize.Add(-int64(size))
 		return
 	} else if queuedSize >= maxRequestSize/2 {
 		defer channels.Notify(f.flushRequests)
 	}
-	timed.Payload = bytes.Clone(record.Payload)
+	timed.Payload = bytes.Clone(timed.Payload)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.batches) == 0 {
 		f.addReadyQueue(q)
 	}
-	if len(q.batches) == 0 || q.batches[len(q.batches)-1].size+size > maxRequestSize {
+	if count := len(q.batches); count == 0 || q.batches[count-1].size+size > maxRequestSize || q.batches[count-1].HasChunks() || timed.HasChunkIndex() {
 		timelineID := f.client.GetView().Tracker.GetHistory().GetPosition().TimelineID
 		q.batches = append(q.batches, batch{wire.ForwardedLog{Name: q.name, TimelineID: timelineID, Records: make([]wire.TimedRecord, 0, q.lastRecordCount+1)}, q, 0})
 		q.unsentCount.Add(1)
