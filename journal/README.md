@@ -141,6 +141,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A gap in the backup stayed open far beyond its delay](bug-backup-gap-stays-open.md)
 - [A backup service stopped after its servers were replaced](bug-backup-keeps-old-addresses.md)
 - [A restart reset the backup's lag, and a hung bucket was healthy](bug-backup-lag-after-restart.md)
+- [The backup's log lacked every transaction in chunks](bug-backup-log-lacks-chunks.md)
 - [A prune deleted commits that the cluster had lost](bug-backup-lost-commits-are-pruned.md)
 - [A lost log object looked like a gap](bug-backup-lost-log-object.md)
 - [The backup missed a loss of commits](bug-backup-misses-loss.md)
@@ -185,6 +186,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A lost disk hides the commit of a cloned owner](bug-cloned-owner-and-lost-disk.md)
 - [Both copies of a cloned owner got success for an equal commit](bug-clones-commit-equal-change.md)
 - [A server that was cut off took its database back](bug-close-during-partition-ends-claim.md)
+- [A close ended the claim of an idle connection](bug-close-ends-claim-of-idle-connection.md)
 - [A host that closed its descriptors after the load hung](bug-closed-descriptors-after-load.md)
 - [The first open hung without stdin, stdout or stderr](bug-closed-standard-stream-hangs.md)
 - [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
@@ -207,6 +209,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
 - [A dead app server's connections refused its successors](bug-dead-host-keeps-connections.md)
 - [A plain open evicted a live owner after a requester had died](bug-dead-requester-frees-lease.md)
+- [A debug build of SQLite aborted at a failed commit](bug-debug-build-aborts.md)
 - [A commit that waited for its write rate stopped every database of the server](bug-delayed-commit-blocks-agent.md)
 - [A delete failed beside a snapshot whose log was lost](bug-delete-refuses-damaged-snapshot.md)
 - [A deleted clone's own rows stayed in the files of its source](bug-deleted-clone-stays-in-relatives.md)
@@ -367,6 +370,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The settlement test could admit a failed commit's record](bug-settlement-test-admits-late-record.md)
 - [The test of settlements failed under load](bug-settlement-test-times-out.md)
 - [With a shared cache, a snapshot URI opened the live database](bug-shared-cache-ignores-uri.md)
+- [A read failed another connection's transaction in a shared cache](bug-shared-cache-spill-is-refused.md)
 - [The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read](bug-shell-commands-ignore-failed-reads.md)
 - [The shell discarded writes after a blocked `.import`, and exited with 0](bug-shell-discards-writes-after-import.md)
 - [One silent source stalled a catch-up](bug-silent-source-stalls-catch-up.md)
