@@ -159,6 +159,15 @@ func TestFunctionWritesAfterItsStatementHasWaited(t *testing.T) {
 	require.Equal(t, "1", harness.MustRunCommand(t, startCluster(t).NewCommand(harness.RequirePython(t), "-c", functionWriteScript, harness.BuildExtension(t))))
 }
 
+// No callback can reset the blocked write from within the cursor, so the function's later writes are refused.
+func TestFunctionWritesBesideBlockedWrite(t *testing.T) {
+	t.Parallel()
+	cluster, programPath := startCluster(t), compileC(t, getSourcePath("test/sqlite/testdata/function_write.c"))
+	for _, journalMode := range []string{"delete", "wal"} {
+		require.Equal(t, "1 1", harness.MustRunCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), journalMode)), journalMode)
+	}
+}
+
 // VACUUM clears the trace mask while it runs. The first one meets a lock.
 func TestVacuumKeepsTraceCallback(t *testing.T) {
 	t.Parallel()
