@@ -84,6 +84,7 @@ func (c *Conn) Prepare(query string) (driver.Stmt, error) {
 func (c *Conn) PrepareContext(ctx context.Context, query string) (driver.Stmt, error) {
 	tracked, err := c.prepareStatement(ctx, query)
 	if err != nil {
+		c.hasFailedCall = true
 		return nil, err
 	}
 	c.statements.Store(tracked, nil)

@@ -205,6 +205,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A creation after a loss reused LSNs without the full search](bug-creation-after-loss-reuses-lsns.md)
 - [A database that was created after a lost delete lost all its commits](bug-creation-below-lost-delete.md)
 - [better-sqlite3 13 and PHP's `fetchAll()` returned the row of a failed commit](bug-current-connectors-drop-errors.md)
+- [A PRAGMA showed the header of a failed commit](bug-cursor-keeps-failed-header.md)
 - [A recovery listed no damage for a database that had lost content](bug-damage-list-omits-content.md)
 - [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
 - [A dead app server's connections refused its successors](bug-dead-host-keeps-connections.md)
@@ -374,6 +375,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read](bug-shell-commands-ignore-failed-reads.md)
 - [The shell discarded writes after a blocked `.import`, and exited with 0](bug-shell-discards-writes-after-import.md)
 - [One silent source stalled a catch-up](bug-silent-source-stalls-catch-up.md)
+- [A new size limit fails the transactions beside a group commit](bug-size-limit-fails-group.md)
 - [A size limit failed the reads beside a cursor](bug-size-limit-fails-reads-beside-cursor.md)
 - [An owner with slow replies never handed over](bug-slow-owner-never-hands-over.md)
 - [Small hints replayed below the minimum rate](bug-small-hints-replay-slowly.md)

@@ -26,7 +26,7 @@ Either alone was rejected: the parent can be read-only or be emptied too, and `/
 A model that tested the fix found these:
 
 - A new agent compared only the text of a descriptor's path, and so adopted the claims of another server with its own `/dev/shm` on the same kernel. It now also requires that the path leads to the same directory for that process (`TestAgentIgnoresWorkersWithAnotherMountAtItsPath`).
-- A full `/dev/shm` failed each new worker's open with `takeover=1`. The worker now allocates the file's first page, or else uses a memory file (`TestNewWorkerUsesTakeoverBesideAFullDirectory`). Beyond 85 databases it still needs space there.
+- A full `/dev/shm` failed each new worker's open with `takeover=1`. A worker that finds no free block now uses a memory file (`TestNewWorkerUsesTakeoverBesideAFullDirectory`). An earlier worker can still need space there. Allocating the first page instead ended a host under `ulimit -f 0`.
 - With a memory file, a restart of the agent suffices to lose the claims of a hidden worker. This is open (`TestKnownBugRestartLosesTheMemoryFileOfAHiddenWorker`). The agent would have to create the file and pass it to the worker.
 
 It also found [an older bug](bug-close-ends-claim-of-idle-connection.md).

@@ -17,7 +17,7 @@ A transaction does not outlast the user who has begun it. [An earlier attempt](b
 | Host | Sign |
 |---|---|
 | PHP | The server module's `deactivate`, which follows the destructors of a request |
-| Django | The signals `request_started` and `request_finished`. The extension connects to them before the first `BEGIN`, `SAVEPOINT` or script |
+| Django | The signal `request_finished` of a `WSGIHandler`, unless the transaction was open at its `request_started`. The extension connects to them before the first `BEGIN`, `SAVEPOINT` or script |
 | HikariCP | The borrower's proxy is closed. The extension takes it from the stack when the transaction begins, and checks it before each preparation |
 | Go | The pool calls `IsValid` within the `Close` of an `sql.Conn`, and a call has failed in the transaction |
 
@@ -31,6 +31,11 @@ A model that tested the fix found two regressions and a gap.
 - The rollback crashed PHP on a connection of the class `SQLite3` whose close had failed beside a blob, because its authorizer had a freed object. That class has no persistent connections, and is now left out. Only the finder's script shows this.
 - A fatal error in an SQL function left a statement of `PDO::exec` running, so later requests' writes never committed. A reset would commit a part of that statement, so the extension interrupts the connection, which then fails until its worker exits.
 
+A second model found faults in the second version, which rolled back at each signal of a handler of `django.core`:
+
+- A subrequest, or with Django 3.2 under ASGI any other request, rolled back the first half of a running transaction. The rule is now that a transaction ends only with the request that has begun it. ASGI is left out, because its requests can overlap on one connection.
+- A subclass of `WSGIHandler` got no rollback, and `connections.all()` loaded the backends of unused aliases. In Go, a failed `PrepareContext` did not count as a failed call.
+
 ## What remains
 
 In the first two cases, a correct program and a faulty one make the same calls up to the return of the later write. One needs that write to join the transaction, and the other needs it committed.
@@ -42,10 +47,11 @@ In the first two cases, a correct program and a faulty one make the same calls u
 - `setSavepoint()` in autocommit mode, which JDBC forbids, makes sqlite-jdbc leave that mode without the pool's knowledge. The next borrower's `setAutoCommit(false)` then has no effect and calls no native method.
   After a rollback, the extension could not know which mode that borrower expects.
 
-Other pools of Java are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestTransactionEndsWithItsSQLConn` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
+Other pools of Java, and Django under ASGI, are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestTransactionEndsWithItsSQLConn` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
 
 ## Cost
 
+A fatal error in an SQL function of `PDO::exec` fails that persistent connection even if the statement only reads.
 A transaction can no longer span requests, nor `sql.Conn`s after a failed call, nor borrowers of HikariCP if the first has run more than its `BEGIN`. Its later writes commit alone, and its `COMMIT` fails.
 In Java, a transaction that SQL begins walks the stack: with one query it took 540 µs instead of 16 µs, in one run of 10,000 on a loaded machine. The first version did that for the transactions of `setAutoCommit` too, which took 618 µs. They now take 20 µs instead of 19 µs.
 Each PHP connection gains an SQL function, whose destructor reports the close.

@@ -1,9 +1,9 @@
-// No transaction that SQL has begun on a connection with a Picket database outlasts its Django
-// request. Django knows only those of atomic() and set_autocommit(), and with CONN_MAX_AGE the next
-// request's writes would join any other.
+// A transaction that SQL has begun on a connection with a Picket database ends with the Django
+// request that has begun it. Django knows only those of atomic() and set_autocommit(), and with
+// CONN_MAX_AGE the next request's writes would join any other.
 //
-// The test client of Django sends the same signals within its caller's transaction, but not from a
-// handler of django.core.
+// Requests of a WSGIHandler nest within a thread, so a stack tells whether the transaction was open
+// at the start of one. Those of an ASGIHandler can overlap, and the test client's are its caller's.
 #define _GNU_SOURCE
 #include "python_django.h"
 
@@ -12,18 +12,30 @@
 #include "statement_kind.h"
 
 static const char wrap_method_script[] =
-    "import sqlite3\n"
+    "import collections, sqlite3\n"
     "from django.core import signals\n"
+    "from django.core.handlers.wsgi import WSGIHandler\n"
     "from django.db import connections\n"
+    "def list_databases(sender):\n"
+    "    if not (isinstance(sender, type) and issubclass(sender, WSGIHandler)):\n"
+    "        return []\n"
+    "    return [connections[name] for name in connections if hasattr(connections._connections, "
+    "name)]\n"
+    "def has_sql_transaction(database):\n"
+    "    return (isinstance(database.connection, sqlite3.Connection) and database.autocommit\n"
+    "            and not database.in_atomic_block and has_transaction(database.connection))\n"
+    "def get_start_states(database):\n"
+    "    return vars(database).setdefault('picket_start_states', collections.deque(maxlen=64))\n"
+    "def record_transactions(sender, **_):\n"
+    "    for database in list_databases(sender):\n"
+    "        get_start_states(database).append(has_sql_transaction(database))\n"
     "def end_transactions(sender, **_):\n"
-    "    if not getattr(sender, '__module__', '').startswith('django.core.handlers.'):\n"
-    "        return\n"
-    "    for database in connections.all():\n"
-    "        if (isinstance(database.connection, sqlite3.Connection) and database.autocommit\n"
-    "                and not database.in_atomic_block and has_transaction(database.connection)):\n"
+    "    for database in list_databases(sender):\n"
+    "        states = get_start_states(database)\n"
+    "        if not (states and states.pop()) and has_sql_transaction(database):\n"
     "            database.connection.rollback()\n"
-    "for signal in signals.request_started, signals.request_finished:\n"
-    "    signal.connect(end_transactions, weak=False, dispatch_uid='picket')\n"
+    "signals.request_started.connect(record_transactions, weak=False, dispatch_uid='picket')\n"
+    "signals.request_finished.connect(end_transactions, weak=False, dispatch_uid='picket')\n"
     "backend.is_wrapped_by_picket = True\n";
 
 static void *has_transaction(void *unused, void *connection) {

@@ -60,6 +60,9 @@ func TestTransactionEndsWithItsRequest(t *testing.T) {
 		if server == "PHP" {
 			fetchPage(t, http.MethodGet, address, "/?fatal")
 			require.Equal(t, "failed", sendRequest(insertItem), "the write could not commit")
+		} else {
+			require.Equal(t, "ok", sendRequest("BEGIN", insertItem, "SUBREQUEST", insertItem, "COMMIT"))
+			reader.expectOutput(countItems, fmt.Sprint(2*len(abandonedTransactions)+2))
 		}
 	})
 }
@@ -94,6 +97,14 @@ func TestTransactionEndsWithItsSQLConn(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "the pool lends the transaction of an sql.Conn in which no call has failed", violation)
 	}
+	previousCount := other.executeStatements(countItems)
+	preparer := takeConnection(t, pool)
+	preparer.executeStatements("BEGIN", "DELETE FROM item")
+	_, err := preparer.PrepareContext(t.Context(), "DELETE FROM missing") //nolint:sqlclosecheck // It fails.
+	require.Error(t, err)
+	require.NoError(t, preparer.Close())
+	executeOnPool("BEGIN; COMMIT")
+	other.expectOutput(countItems, previousCount)
 	// An sql.Conn does not end a transaction that it has not begun.
 	executeOnPool("BEGIN; DELETE FROM item")
 	borrower := takeConnection(t, pool)

@@ -13,6 +13,7 @@
 #include <sys/param.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/un.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -58,8 +59,9 @@ static bool create_claim_file(const char *socket_path) {
                 socket_path);
         claim_file_status.st_ino = 0;
         bool has_name = (claim_file = mkostemp(path, O_CLOEXEC)) >= 0;
-        if (has_name && fallocate(claim_file, FALLOC_FL_KEEP_SIZE, 0, getpagesize()) != 0 &&
-            errno == ENOSPC) {
+        struct statvfs space; // An allocation would raise SIGXFSZ under RLIMIT_FSIZE.
+        if (has_name && fstatvfs(claim_file, &space) == 0 && space.f_blocks > 0 &&
+            space.f_bavail == 0) {
             has_name = false;
             close(claim_file); // The agent deletes it.
         }
