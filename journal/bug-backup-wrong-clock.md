@@ -17,3 +17,9 @@ A step of the clock can affect the points and records of one round. A point that
 No point of a directory expires while most nodes run release 0.3.0 or have unsynchronized clocks. A prune without another clock lists all points twice.
 
 **Tests.** `TestClockThatTheStorageContradictsExpiresNothing`, `TestClockThatTheNodesContradictAddsAndExpiresNothing` and `TestOnlyAMajorityOfNodesContradictsTheClock`. They shift the other clocks. `TestUnconfirmedClockExpiresNothing` and `TestRetentionCountsFromTheNewestPointWithoutAnotherClock` hide them.
+
+## Prunes without a cluster
+
+A model that tested the fix saw such a prune fail although each database had only one point. The check counted a database's first point, which expires nothing. `TestPruneThatExpiresNothingNeedsNoOtherClock` shows it.
+
+A deletion within the retention of the newest point is still not erased without a cluster, because nothing shows that the retention has passed. `TestKnownBugLastDeletionIsNotErasedWithoutAnotherClock` shows it.

@@ -66,7 +66,7 @@ func FindCutoff(ctx context.Context, backups *archive.Archive, fetchNodeTimes fu
 	if retention == 0 {
 		return localCutoff, nil
 	}
-	pointTimes, err := listPointTimes(ctx, backups)
+	pointTimes, expiryTimes, err := listPointTimes(ctx, backups)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -75,27 +75,30 @@ func FindCutoff(ctx context.Context, backups *archive.Archive, fetchNodeTimes fu
 	if len(nodeTimes) == 0 && len(pointTimes) > 0 {
 		cutoff, advice = slices.MaxFunc(pointTimes, time.Time.Compare).Add(archive.MaxClockSkew-retention), "set --config to that of a client of a running cluster"
 	}
-	if slices.ContainsFunc(pointTimes, func(pointTime time.Time) bool { return pointTime.After(cutoff) && !pointTime.After(localCutoff) }) {
+	if slices.ContainsFunc(expiryTimes, func(pointTime time.Time) bool { return pointTime.After(cutoff) && !pointTime.After(localCutoff) }) {
 		return cutoff, fmt.Errorf("%w, so restore points up to %s have not expired; %s", ErrUnconfirmedClock, archive.FormatTime(localCutoff), advice)
 	}
 	return slices.MinFunc([]time.Time{cutoff, localCutoff}, time.Time.Compare), nil
 }
 
-func listPointTimes(ctx context.Context, backups *archive.Archive) (times []time.Time, _ error) {
+// listPointTimes also returns expiryTimes, those of the points that expire a predecessor or erase a database when the cutoff passes them.
+func listPointTimes(ctx context.Context, backups *archive.Archive) (times, expiryTimes []time.Time, _ error) {
 	all, err := backups.ListSeries(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, series := range all {
 		points, err := series.ListPoints(ctx)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		for _, point := range points {
-			times = append(times, point.Time)
+		for index, point := range points {
+			if times = append(times, point.Time); index > 0 || point.IsDeleted {
+				expiryTimes = append(expiryTimes, point.Time)
+			}
 		}
 	}
-	return times, nil
+	return times, expiryTimes, nil
 }
 
 // findMajorityTime returns the median, or zero unless most of times agree with it. Nodes need no synchronized clocks.

@@ -89,3 +89,35 @@ func TestKnownBugWrongClocksOfTheNodesStopTheBackup(t *testing.T) {
 	_, err := confirmWithNodes(t, earlier, earlier, earlier)
 	knownbug.ExpectFailure(t, "a backup in a directory refuses a right clock that most nodes contradict", err)
 }
+
+// findCutoffWithoutCluster returns the error for a backup with one expired point of a live database, and then possibly its expired deletion.
+func findCutoffWithoutCluster(t *testing.T, isDeleted bool) (cutoffErr error) {
+	newTestCollector(t) // The channels of the shared compressors must not belong to the bubble.
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := newTestCollector(t)
+		writer, err := c.archive.GetSeries(testName).OpenWriter(t.Context())
+		require.NoError(t, err)
+		_, err = writer.AddState(t.Context(), testName, emptySource{}, true)
+		require.NoError(t, err)
+		if time.Sleep(time.Second); isDeleted {
+			writer, err = c.archive.GetSeries(testName).OpenWriter(t.Context())
+			require.NoError(t, err)
+			_, err = writer.AddDeletion(t.Context(), wire.LockState{Last: wire.Position{LSN: 2}}, &placement.History{})
+			require.NoError(t, err)
+		}
+		time.Sleep(2 * time.Hour)
+		_, cutoffErr = FindCutoff(t.Context(), c.archive, func(context.Context) ([]time.Time, error) { return nil, nil }, time.Hour)
+	})
+	return cutoffErr
+}
+
+func TestPruneThatExpiresNothingNeedsNoOtherClock(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, findCutoffWithoutCluster(t, false))
+}
+
+// Nothing shows that the retention has passed since the deletion.
+func TestKnownBugLastDeletionIsNotErasedWithoutAnotherClock(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "without a cluster, a prune of a directory never erases the deletion that is its newest point", findCutoffWithoutCluster(t, true))
+}
