@@ -11,3 +11,14 @@ Now two records fork if their checksums differ at one LSN, and the branch that e
 **Cost.** After `db resolve` has discarded a logged commit, that database's prunes fail until `--discard-lost`, as after any loss. A restore reads the log after a fork twice. Lists, audits and passes read a run within which a repeated run ends.
 
 **Tests.** `TestReadersFollowTheKeptOneOfTwoCommits` and `TestLossOfLateRecordsIsFound`.
+
+## A fork that a pass misses
+
+A model that tested the fix got no notice in 2 of 7 runs, and a prune deleted the discarded commit. The pass had read the log within the second before the kept record was stored.
+A prune now looks for a fork between each two points that it passes. That costs one more manifest and the log's directories for each expired point. Making the pass wait for uploads was rejected, because the record can still be with its owner.
+`TestPruneFindsAForkThatWasStoredAfterThePass` shows it.
+
+## What remains
+
+If no service receives the kept record, the log ends at the discarded commit and the cluster is at a higher LSN of the same timeline. An ordinary gap looks the same, so there is no notice, and the commit expires with the retention.
+A fix needs `db resolve` to leave evidence in the cluster, which was not tried. `TestKnownBugResolutionWithoutAServiceHidesTheDiscardedCommit` shows it.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // expectNewestState requires that a restore, the list and both audits reach the current state of the database.
@@ -81,4 +82,46 @@ func TestLossOfLateRecordsIsFound(t *testing.T) {
 			require.Equal(f, expected, max(f.findConfirmedLossTime(f.series).UnixMicro(), 0))
 		})
 	}
+}
+
+// addPointAfterResolution returns the time of a logged commit that `db resolve` has discarded, and the records of the kept branch, which no bundle has.
+func (f *logFixture) addPointAfterResolution() (lossTime time.Time, kept []wire.TimedRecord) {
+	parent := f.database
+	f.storeBundle(f.commitRecords(1))
+	f.database, lossTime = parent, time.Now()
+	kept = f.commitRecords(2)
+	f.findConfirmedLossTime(f.series)
+	return lossTime, kept
+}
+
+func TestPruneFindsAForkThatWasStoredAfterThePass(t *testing.T) {
+	t.Parallel()
+	for _, isRegrouped := range []bool{false, true} {
+		runLogTest(t, nil, func(f *logFixture) {
+			lossTime, kept := f.addPointAfterResolution()
+			if f.storeBundle(slices.Concat(kept, f.commitRecords(100))); isRegrouped {
+				require.NoError(f, f.tryRegroup(f.series))
+			}
+			_, err := f.series.Prune(f.Context(), time.Now(), "")
+			require.ErrorContains(f, err, DescribeLoss(lossTime))
+			f.expectRestore(lossTime.Unix(), lossTime.Unix())
+			_, err = f.series.PruneLostCommits(f.Context(), time.Now(), "")
+			require.NoError(f, err)
+			f.addPoint()
+			f.pruneUntil(time.Now())
+		})
+	}
+}
+
+// The log then looks like one with a gap.
+func TestKnownBugResolutionWithoutAServiceHidesTheDiscardedCommit(t *testing.T) {
+	t.Parallel()
+	var failure error
+	runLogTest(t, nil, func(f *logFixture) {
+		lossTime, _ := f.addPointAfterResolution()
+		if _, err := f.series.Prune(f.Context(), time.Now(), ""); err == nil {
+			failure = fmt.Errorf("the prune has deleted the commit of %s", FormatTime(lossTime))
+		}
+	})
+	knownbug.ExpectFailure(t, "a prune deletes a commit that `db resolve` has discarded while no service ran", failure)
 }
