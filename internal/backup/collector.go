@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -92,7 +93,7 @@ func (c *collector) HandleRequest(peer *transport.Peer, request wire.Message, re
 	} else {
 		err = fmt.Errorf("%w: a backup service does not handle %T", wire.StatusInvalid, request)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, wire.StatusStaleReading) {
 		c.refusalCount.Add(1)
 	}
 	reply := wire.NewReply(receipt, err)
@@ -148,8 +149,8 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	if err != nil {
 		return err
 	}
-	if request.ProcessID != 0 && request.ProcessID != c.processID {
-		request.MaxServiceTime = 0
+	if request.HasStaleReading(c.processID) {
+		return wire.StatusStaleReading
 	}
 	convertTimes(request, now, removeClockSteps(now, c.startTime))
 	logs := slices.DeleteFunc(slices.Clone(request.Logs), func(log wire.ForwardedLog) bool {

@@ -247,13 +247,15 @@ func TestRecordsOfARequestBeyondTheMaxAgeAreLate(t *testing.T) {
 }
 
 // The clock of the replies ignores the steps since the start of its process, so a restart changes it.
-func TestClockOfAnotherProcessAntedatesNoRecord(t *testing.T) {
+func TestClockOfAnotherProcessDatesNoRecord(t *testing.T) {
 	t.Parallel()
 	c, _ := newTestCollector(t)
 	request, now := buildRequest(testName, 1), time.Now()
 	request.SendTime, request.MaxServiceTime, request.ProcessID = request.Logs[0].Records[0].Time, now.Add(-maxRecordAge/2).UnixMicro(), c.processID^1
-	require.NoError(t, c.addRecords(&tenant, request, now))
-	require.Equal(t, now.UnixMicro(), c.open.runs[testName][0].Records[0].Time)
+	require.ErrorIs(t, c.addRecords(&tenant, request, now), wire.StatusStaleReading)
+	require.Nil(t, c.open)
+	request.Logs = nil
+	require.NoError(t, c.addRecords(&tenant, request, now), "expected a receipt for an empty request")
 }
 
 func TestLostBundleBeforeAStoredOneIsDamage(t *testing.T) {

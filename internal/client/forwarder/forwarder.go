@@ -37,6 +37,8 @@ type Forwarder struct {
 	// flushResumeTime, on the client's clock, ends the period after a timeout in which Queue.AwaitFlush does not wait.
 	flushResumeTime atomic.Int64
 	flushRequests   chan struct{}
+	// unmeasuredLogs maps a *destination to the []wire.ForwardedLog that await a measurement of its clock.
+	unmeasuredLogs sync.Map
 
 	mutex sync.Mutex
 	// readyQueues are those that have records.

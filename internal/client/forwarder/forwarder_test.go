@@ -35,6 +35,8 @@ type fakeNetwork struct {
 	healTime time.Time
 	// recordTimes has the latest time that a service would give to each LSN.
 	recordTimes map[uint64]time.Time
+	// lateLSNs has those of the records with IsLate, which recordTimes omits.
+	lateLSNs []uint64
 }
 
 // receiveRecords returns the delay of request, and dates its records as a service does.
@@ -46,6 +48,10 @@ func (n *fakeNetwork) receiveRecords(request *wire.ForwardRecords, reply *wire.R
 	}
 	for _, log := range request.Logs {
 		for _, record := range log.Records {
+			if record.IsLate {
+				n.lateLSNs = append(n.lateLSNs, record.LSN)
+				continue
+			}
 			n.recordTimes[record.LSN] = time.UnixMicro(max(sendTime-request.SendTime+record.Time, n.recordTimes[record.LSN].UnixMicro()))
 		}
 	}
@@ -70,6 +76,10 @@ func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass
 	case *wire.ListBackupServices:
 		reply.Body, delay = &wire.BackupServiceList{Services: services}, n.listDelay
 	case *wire.ForwardRecords:
+		if n.receipt != nil && request.HasStaleReading(n.receipt.ProcessID) {
+			reply.Status, delay = wire.StatusStaleReading, max(time.Until(n.healTime), 0)
+			break
+		}
 		if delay = n.receiveRecords(request, reply); n.receipt != nil && request.NeedsReceipt {
 			reply.Body = n.receipt
 		}

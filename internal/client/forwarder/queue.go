@@ -120,6 +120,7 @@ func (q *Queue) StartFlush() {
 // AwaitFlush follows StartFlush. It waits up to flushTimeout until the services have the records, because the process may exit next.
 func (q *Queue) AwaitFlush(ctx context.Context) {
 	f := q.forwarder
+	defer time.AfterFunc(lateCopyDelay, f.sendLateCopies).Stop()
 	for deadline := time.Now().Add(flushTimeout); q.unsentCount.Load() > 0 && int64(f.client.Clock()) >= f.flushResumeTime.Load(); {
 		select {
 		case <-q.drained:

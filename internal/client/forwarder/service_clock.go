@@ -1,6 +1,8 @@
 package forwarder
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -15,6 +17,8 @@ const (
 	maxClockError = 500 * time.Millisecond
 	// driftDivisor bounds the drift between two clocks. NTP slews each by at most 0.05%.
 	driftDivisor = 1000
+	// lateCopyDelay is the wait of a close after which records that await a measurement are sent without one, because the process may exit.
+	lateCopyDelay = flushTimeout * 4 / 5
 )
 
 // clockReading is the clock of a service in one reply. The zero value stands for none.
@@ -37,20 +41,54 @@ func (r clockReading) getMaxServiceTime(now time.Duration) int64 {
 	return (r.serviceTime + now - r.sendTime + (now-r.sendTime)/driftDivisor).Microseconds()
 }
 
-func (d *destination) sendLogs(logs []wire.ForwardedLog) (*wire.ForwardReceipt, error) {
+func (d *destination) sendMeasuredLogs(logs []wire.ForwardedLog) (*wire.ForwardReceipt, error) {
 	if len(logs) > 0 && !d.clockReading.isAccurate(d.forwarder.client.Clock()) {
-		if _, err := d.sendRequest(nil); err != nil {
+		d.forwarder.unmeasuredLogs.Store(d, logs)
+		_, err := d.sendRequest(nil)
+		if d.forwarder.unmeasuredLogs.Delete(d); err != nil {
 			return nil, err
 		}
 	}
 	return d.sendRequest(logs)
 }
 
-func (d *destination) sendRequest(logs []wire.ForwardedLog) (receipt *wire.ForwardReceipt, err error) {
-	client := d.forwarder.client
+// sendLogs measures the clock again at once if the service has restarted.
+func (d *destination) sendLogs(logs []wire.ForwardedLog) (*wire.ForwardReceipt, error) {
+	receipt, err := d.sendMeasuredLogs(logs)
+	if errors.Is(err, wire.StatusStaleReading) {
+		return d.sendMeasuredLogs(logs)
+	}
+	return receipt, err
+}
+
+// sendLateCopies sends unmeasuredLogs with IsLate, so that a service claims no exact time. Readers of the log prefer the exact copy, if one follows.
+func (f *Forwarder) sendLateCopies() {
+	for key := range f.unmeasuredLogs.Range {
+		value, isPending := f.unmeasuredLogs.LoadAndDelete(key)
+		if !isPending {
+			continue
+		}
+		logs := slices.DeleteFunc(slices.Clone(value.([]wire.ForwardedLog)), func(log wire.ForwardedLog) bool { return log.IsDeletion() || log.HasChunks() })
+		for logIndex := range logs {
+			log := &logs[logIndex]
+			log.Records = slices.Clone(log.Records)
+			for index := range log.Records {
+				log.Records[index].IsLate = true
+			}
+		}
+		request := &wire.ForwardRecords{SendTime: f.client.Clock().Microseconds(), Logs: logs}
+		f.client.Network.Send(key.(*destination).getEndpoint(), transport.ClassBulk, request, transport.CompletionFunc(func(*wire.Reply, error) {}))
+	}
+}
+
+func (d *destination) getEndpoint() transport.Endpoint {
 	d.mutex.Lock()
-	endpoint := transport.Endpoint{Address: d.address, ServerName: d.service.Identity}
-	d.mutex.Unlock()
+	defer d.mutex.Unlock()
+	return transport.Endpoint{Address: d.address, ServerName: d.service.Identity}
+}
+
+func (d *destination) sendRequest(logs []wire.ForwardedLog) (receipt *wire.ForwardReceipt, err error) {
+	client, endpoint := d.forwarder.client, d.getEndpoint()
 	sendTime := client.Clock()
 	reply, err := transport.Call(client.GetContext(), client.Network, endpoint, transport.ClassBulk, &wire.ForwardRecords{
 		SendTime: sendTime.Microseconds(), MaxServiceTime: d.clockReading.getMaxServiceTime(sendTime), ProcessID: d.clockReading.processID, Logs: logs, NeedsReceipt: true,

@@ -168,6 +168,11 @@ type ForwardRecords struct {
 	ProcessID uint64
 }
 
+// HasStaleReading reports whether the service with processID must refuse r with StatusStaleReading, because it could date the records only by their arrival.
+func (r *ForwardRecords) HasStaleReading(processID uint64) bool {
+	return len(r.Logs) > 0 && r.ProcessID != 0 && r.ProcessID != processID
+}
+
 // CodeFields implements codec.Value.
 func (r *ForwardRecords) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.SendTime)
