@@ -171,7 +171,8 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	for _, unstored := range c.unstored {
 		totalSize += unstored.size
 	}
-	if totalSize > maxCollectedSize {
+	// Chunks get only half, so that large transactions cause no gap in the logs of other databases.
+	if totalSize > maxCollectedSize || totalSize > maxCollectedSize/2 && slices.ContainsFunc(logs, wire.ForwardedLog.HasChunks) {
 		return fmt.Errorf("%w: the bucket has not taken the last %d bytes", wire.StatusOverloaded, totalSize-size)
 	}
 	if c.open != nil && c.open.size+size > archive.MaxLogObjectSize {

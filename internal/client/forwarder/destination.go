@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -109,6 +110,22 @@ func (d *destination) tryDropChunks() bool {
 	return false
 }
 
+// deferChunks moves the waiting records with chunks, and their successors in the same database, behind all others.
+func (d *destination) deferChunks() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var preferred, deferred []batch
+	isDeferred := map[string]bool{}
+	for _, waiting := range d.batches {
+		if waiting.HasChunks() || isDeferred[waiting.Name] {
+			deferred, isDeferred[waiting.Name] = append(deferred, waiting), true
+		} else {
+			preferred = append(preferred, waiting)
+		}
+	}
+	d.batches = slices.Concat(preferred, deferred)
+}
+
 func (d *destination) suspendSending() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -166,14 +183,16 @@ func (d *destination) runSender() {
 		}
 		if err == nil {
 			d.applyReceipt(receipt, batches)
-			releaseBatches(batches)
+			if releaseBatches(batches); slices.ContainsFunc(logs, wire.ForwardedLog.HasChunks) {
+				d.deferChunks()
+			}
 			continue
 		}
 		if d.returnBatches(batches); d.failureTime.IsZero() {
 			d.failureTime = startTime
 		}
-		// The link may be too slow for a record with chunks, which would then block all others.
-		for time.Since(startTime) >= transport.CallTimeout && d.tryDropChunks() {
+		// The link may be too slow, or the service too full, for a record with chunks, which would then block all others.
+		for (time.Since(startTime) >= transport.CallTimeout || errors.Is(err, wire.StatusOverloaded)) && d.tryDropChunks() {
 			continue
 		}
 		if clock.Sleep(client.GetContext(), retryDelay) != nil {

@@ -37,11 +37,16 @@ type fakeNetwork struct {
 	recordTimes map[uint64]time.Time
 	// lateLSNs has those of the records with IsLate, which recordTimes omits.
 	lateLSNs []uint64
+	// chunkDelay is the duration of a request with chunks.
+	chunkDelay time.Duration
 }
 
 // receiveRecords returns the delay of request, and dates its records as a service does.
 func (n *fakeNetwork) receiveRecords(request *wire.ForwardRecords, reply *wire.Reply) time.Duration {
 	delay := max(time.Until(n.healTime), 0)
+	if slices.ContainsFunc(request.Logs, wire.ForwardedLog.HasChunks) {
+		delay += n.chunkDelay
+	}
 	sendTime := time.Now().Add(delay).UnixMicro()
 	if reply.Clock.Time = time.Duration(sendTime) * time.Microsecond; request.MaxServiceTime != 0 {
 		sendTime = min(sendTime, request.MaxServiceTime)

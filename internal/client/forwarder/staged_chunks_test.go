@@ -1,14 +1,17 @@
 package forwarder
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 const testChunkSize = 1 << 20
@@ -85,4 +88,52 @@ func TestChunksDisplaceNoOtherRecord(t *testing.T) {
 		}
 		require.EqualValues(t, 1, small.unsentCount.Load())
 	})
+}
+
+func TestRefusedChunksAreDropped(t *testing.T) {
+	runTest(t, []wire.BackupService{newService("g", "0", "full")}, func(t *testing.T, f *Forwarder, _ *fakeNetwork) {
+		small, large := f.NewQueue("small"), f.NewQueue("large")
+		addRecord(small, 1, 10)
+		advanceClock(time.Second)
+		large.AddRecord(stageChunks(large, 1, 4), false)
+		advanceClock(time.Second)
+		require.Zero(t, large.unsentCount.Load())
+		require.EqualValues(t, 1, small.unsentCount.Load())
+	})
+}
+
+// runChunkBacklogTest starts with three records with chunks and a small one of database "large". The first takes 2 s, and each later request of chunks too.
+func runChunkBacklogTest(t *testing.T, test func(*testing.T, *Queue, *fakeNetwork)) {
+	runTest(t, []wire.BackupService{newService("g", "0", "first")}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+		network.chunkDelay = 2 * time.Second
+		large := f.NewQueue("large")
+		for lsn := range uint64(3) {
+			large.AddRecord(stageChunks(large, lsn, 4), false)
+		}
+		addRecord(large, 3, 10)
+		advanceClock(time.Second)
+		small := f.NewQueue("small")
+		addRecord(small, 1, 10)
+		test(t, small, network)
+	})
+}
+
+func TestRecordsOvertakeOnlyTheChunksOfOtherDatabases(t *testing.T) {
+	runChunkBacklogTest(t, func(t *testing.T, small *Queue, network *fakeNetwork) {
+		advanceClock(network.chunkDelay)
+		require.Zero(t, small.unsentCount.Load())
+		advanceClock(3 * network.chunkDelay)
+		require.Equal(t, map[string][]uint64{"first small": {1}, "first large": {0, 1, 2, 3}}, network.lsns)
+	})
+}
+
+func TestKnownBugChunksInFlightOutlastTheCloseOfAnotherDatabase(t *testing.T) {
+	var failure error
+	runChunkBacklogTest(t, func(t *testing.T, small *Queue, _ *fakeNetwork) {
+		small.StartFlush()
+		if small.AwaitFlush(t.Context()); small.unsentCount.Load() > 0 {
+			failure = errors.New("AwaitFlush has returned before the service had the record")
+		}
+	})
+	knownbug.ExpectFailure(t, "a process that exits while it sends chunks leaves a gap in the logs of its other databases", failure)
 }
