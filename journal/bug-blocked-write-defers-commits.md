@@ -31,8 +31,9 @@ The VFS's callback now resets nothing once a second thread has used the connecti
 - The thread was recorded for each database. A first thread was blocked on an attached one, a second on the main one, and the second's next statement reset both. The first thread's `sqlite3_finalize` then returned `SQLITE_OK` for a write that had not run.
   A model found this by reading. It repeats in C, and was not run in Python, whose `executescript` makes the same calls. The callback now resets nothing if the connection had a second statement without a row at the refusal.
 - Where the callback may not reset the statement, or the program has replaced that callback, later writes still succeeded without a commit. Their write lock now gives `SQLITE_LOCKED`.
-  A model found that this also refused the write of an SQL function whose statement had only waited for its lock. A granted lock now ends the record if no other statement is executing (`TestFunctionWritesAfterItsStatementHasWaited`).
+  A model found that this also refused the write of an SQL function whose statement had only waited for its lock. That is open (`TestKnownBugFunctionCannotWriteAfterItsStatementHasWaited`).
   The first attempt refused nothing while the callback was installed. A second model showed that this lost the writes of a cursor's function, because the callback resets nothing for a nested statement (`TestFunctionWritesBesideBlockedWrite`).
+  The second ended the record at a granted lock if no other statement was executing. A third model lost the same writes after a failed prepare, a blob or a backup, which lock without a statement. Both were undone.
   `SQLITE_BUSY` was rejected: it would leave that write active too, and two loops that repeat their steps would refuse each other forever.
 - A statement that was blocked beside a cursor kept that cursor's snapshot, and the next query read it once, because SQLite counts that query as a reader before its trace event.
   At the profile event of the cursor's end, the VFS now runs `SELECT 1`, which is no reader, and whose trace event resets the statement. A direct reset could not tell a blocked statement from one that is executing a nested one.

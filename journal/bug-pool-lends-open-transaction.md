@@ -34,6 +34,7 @@ A model that tested the fix found two regressions and a gap.
 A second model found faults in the second version, which rolled back at each signal of a handler of `django.core`:
 
 - A subrequest, or with Django 3.2 under ASGI any other request, rolled back the first half of a running transaction. The rule is now that a transaction ends only with the request that has begun it. ASGI is left out, because its requests can overlap on one connection.
+- A third model then lost half of a transaction if a view closed the response of a subrequest late or twice. Signals within a running request are now ignored. A request without `request_finished` gets no rollback.
 - A subclass of `WSGIHandler` got no rollback, and `connections.all()` loaded the backends of unused aliases. In Go, a failed `PrepareContext` did not count as a failed call.
 
 ## What remains

@@ -2,8 +2,8 @@
 // request that has begun it. Django knows only those of atomic() and set_autocommit(), and with
 // CONN_MAX_AGE the next request's writes would join any other.
 //
-// Requests of a WSGIHandler nest within a thread, so a stack tells whether the transaction was open
-// at the start of one. Those of an ASGIHandler can overlap, and the test client's are its caller's.
+// The signals of a subrequest are ignored, and so are those of the test client. So is an
+// ASGIHandler, whose requests can overlap. A job can call a WSGIHandler within its own transaction.
 #define _GNU_SOURCE
 #include "python_django.h"
 
@@ -12,12 +12,15 @@
 #include "statement_kind.h"
 
 static const char wrap_method_script[] =
-    "import collections, sqlite3\n"
+    "import collections, sqlite3, sys, traceback\n"
     "from django.core import signals\n"
     "from django.core.handlers.wsgi import WSGIHandler\n"
     "from django.db import connections\n"
     "def list_databases(sender):\n"
     "    if not (isinstance(sender, type) and issubclass(sender, WSGIHandler)):\n"
+    "        return []\n"
+    "    if any(frame.f_globals.get('__name__') == 'django.core.handlers.base'\n"
+    "           for frame, _ in traceback.walk_stack(sys._getframe())):\n"
     "        return []\n"
     "    return [connections[name] for name in connections if hasattr(connections._connections, "
     "name)]\n"

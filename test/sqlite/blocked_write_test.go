@@ -150,13 +150,17 @@ writer, other = (sqlite3.connect("file:orders?vfs=picket", 60, uri=True, isolati
 writer.executescript("CREATE TABLE item AS SELECT 1 AS id; CREATE TABLE log(id); CREATE TEMP TABLE copy(id)")
 writer.create_function("write_log", 0, lambda: writer.execute("INSERT INTO log VALUES (1)").rowcount)
 other.execute("BEGIN EXCLUSIVE")
-threading.Timer(0.3, other.rollback).start()
+threading.Timer(2, other.rollback).start()
 writer.execute("INSERT INTO copy SELECT write_log() FROM item")
 print(other.execute("SELECT count(*) FROM log").fetchone()[0])`
 
-func TestFunctionWritesAfterItsStatementHasWaited(t *testing.T) {
+func TestKnownBugFunctionCannotWriteAfterItsStatementHasWaited(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, "1", harness.MustRunCommand(t, startCluster(t).NewCommand(harness.RequirePython(t), "-c", functionWriteScript, harness.BuildExtension(t))))
+	output, err := startCluster(t).NewCommand(harness.RequirePython(t), "-c", functionWriteScript, harness.BuildExtension(t)).CombinedOutput()
+	if err != nil {
+		require.Contains(t, string(output), "user-defined function raised exception")
+	}
+	knownbug.ExpectFailure(t, "a function's write is refused after its statement has waited for a lock", err)
 }
 
 // No callback can reset the blocked write from within the cursor, so the function's later writes are refused.

@@ -92,21 +92,8 @@ static rowless_statements count_rowless_statements(picket_file *file) {
     return result;
 }
 
-// Follows a granted lock. If no other statement is executing, the recorded write has only waited in
-// its busy handler.
-static void forget_granted_write(picket_file *file) {
-    picket_blocked_statement *blocked = &file->blocked;
-    if (blocked->write != NULL && picket_is_trace_hook_installed(&blocked->hook) &&
-        !blocked->may_have_other_thread && count_rowless_statements(file).count == 1) {
-        blocked->write = NULL;
-    }
-}
-
 // Returns code, the result of a call by which a statement can start its transaction.
 int picket_watch_blocked_write(picket_file *file, int code) {
-    if (code == ABI_OK) {
-        forget_granted_write(file);
-    }
     if ((code & 0xff) != ABI_BUSY || file->connection == NULL) {
         return code;
     }

@@ -23,7 +23,9 @@ def run_statements(request: HttpRequest) -> HttpResponse:
             close_old_connections()  # A helper can call it within a transaction.
             if sql == "SUBREQUEST":
                 environment = {**request.environ, "QUERY_STRING": ""}
-                application(environment, lambda *_: None).close()
+                response = application(environment, lambda *_: None)
+                response.close()
+                response.close()
                 continue
             with connection.cursor() as cursor:
                 (cursor.executescript if ";" in sql else cursor.execute)(sql)
