@@ -83,7 +83,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 	}
 	c.isCatchUp, c.fullDiskAction = true, c.selectFullDiskAction(clusterMap)
 	states, floors := commitlog.MergeLockLists(c.lists)
-	if err := n.checkNoLostCommit(row.Index, c.lists); err != nil {
+	if err := c.checkNoLostCommit(); err != nil {
 		return false, err
 	}
 	if err := c.checkSourcesHaveNoLostCommit(); err != nil {
@@ -189,9 +189,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 		}
 	}
 	// The local log is the first source, so only missing or corrupt payloads cross the network.
-	sources := []commitlog.Source{func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
-		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads, request.LSNs...)
-	}}
+	sources := []commitlog.Source{createLocalSource(database)}
 	// Each database starts with another source, so that they share the reads.
 	firstIndex := state.Last.Checksum % uint64(max(len(c.sources), 1))
 	var formerIndexes []int
@@ -252,6 +250,12 @@ func (c *logCopier) reportDiscardedCommit(name string, union *commitlog.Union) {
 	if lsn, isFound := union.FindDiscardedCommit(); isFound {
 		c.node.counters.divergedLogs.Add(1)
 		c.node.options.Logger.Error(lostCommitMessage, "database", name, "lsn", lsn)
+	}
+}
+
+func createLocalSource(database *logstore.Database) commitlog.Source {
+	return func(_ context.Context, request wire.ReadLog) (*wire.LogPage, error) {
+		return database.ReadLog(request.FirstLSN, request.LastLSN, request.OmitsPayloads, request.LSNs...)
 	}
 }
 

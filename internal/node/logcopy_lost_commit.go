@@ -78,17 +78,31 @@ func (n *Node) storeLogEnds(index placement.GroupIndex, list catchup.LogEndsList
 	}
 }
 
-// checkNoLostCommit ends the process if lists show that the group has continued without a commit on the node's disk, which no
+// checkNoLostCommit ends the process if the lists show that the group has continued without a commit on the node's disk, which no
 // position has revealed. It precedes the copy, which would either replace that commit or let it replace later ones.
-func (n *Node) checkNoLostCommit(index placement.GroupIndex, lists []*wire.LockList) (err error) {
-	for _, lost := range n.groups[index].initialCommits.ListLost(n.getDiskTick(), lists) {
+func (c *logCopier) checkNoLostCommit() (err error) {
+	n := c.node
+	commits, readErr := n.groups[c.groupIndex].initialCommits.ListLost(n.getDiskTick(), c.lists, c.readHeaders)
+	for _, lost := range commits {
 		n.options.Logger.Error(lostCommitMessage, "database", lost.Name, "lsn", lost.LSN)
 		err = cmp.Or(err, n.disk.RecordLostCommit(lost.Name, lost.LSN))
 	}
 	if err != nil {
 		n.options.OnFatalError(err)
 	}
-	return err
+	return cmp.Or(err, readErr)
+}
+
+// readHeaders is the catchup.HeaderReader for the node and all sources.
+func (c *logCopier) readHeaders(name string) (*commitlog.Union, error) {
+	var sources []commitlog.Source
+	if database := c.node.locks.GetDatabase(name, c.groupIndex); database != nil {
+		sources = append(sources, createLocalSource(database))
+	}
+	for _, endpoint := range c.sources {
+		sources = append(sources, c.createSource(endpoint, name))
+	}
+	return commitlog.ReadUnion(c.node.ctx, sources, 1)
 }
 
 // checkSourcesHaveNoLostCommit is checkNoLostCommit for the sources that have not compared their own disks yet. Such a member soon exits.
@@ -98,9 +112,13 @@ func (c *logCopier) checkSourcesHaveNoLostCommit() error {
 			continue
 		}
 		others := slices.Concat(c.lists[:index], c.lists[index+1:], []*wire.LockList{c.node.listLocksWithEnds(c.groupIndex, list.DiskTick)})
-		if lost := catchup.NewInitialCommits(list.Locks).ListLost(list.DiskTick, others); len(lost) > 0 {
+		lost, err := catchup.NewInitialCommits(list.Locks).ListLost(list.DiskTick, others, c.readHeaders)
+		if len(lost) > 0 {
 			return fmt.Errorf("database %q has continued without its commit at LSN %d, which %s has; start that node on an empty directory",
 				lost[0].Name, lost[0].LSN, c.sources[index].ServerName)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -111,8 +129,12 @@ func (n *Node) listLocksWithEnds(index placement.GroupIndex, diskTick uint64) *w
 	g := &n.groups[index]
 	g.mutex.Lock()
 	ends := n.locks.GetLogEnds(index).SelectEnds(diskTick, g.startEnds)
+	hasCopiedLogs := g.hasCopiedLogs
 	g.mutex.Unlock()
 	list := &wire.LockList{Locks: n.listHomeLocks(n.clusterMap.Load().Layout, index).Locks, StartGeneration: ends.Generation}
+	if !hasCopiedLogs {
+		list.DiskTick = n.getDiskTick()
+	}
 	for stateIndex := range list.Locks {
 		list.Locks[stateIndex].StartLSN = ends.GetLSN(list.Locks[stateIndex].Name)
 	}
