@@ -31,4 +31,4 @@ Beside a silent member, each batch of such a group waits 0.4 s for it. Groups wi
 
 ## Tests
 
-`TestRegressionOneRackCommitsWithoutMonitors`, `TestRegressionOneRackCompletesCheckpoints` and `TestCommitWaitsForASecondRack`. `TestPromiseOneSlowNodeCausesNoWaitForASecondRack` shows that the wait takes two slow members.
+`TestRegressionOneRackCommitsWithoutMonitors`, `TestRegressionOneRackCompletesCheckpoints`, `TestCommitWaitsForASecondRack` and `TestBatchWaitsForASecondRack`. `TestPromiseOneSlowNodeCausesNoWaitForASecondRack` shows that the wait takes two slow members.

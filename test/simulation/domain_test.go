@@ -27,6 +27,10 @@ func listDomainMutations() []mutation {
 	return []mutation{
 		{"second zone of a batch", ignoreDomains, "TestRegressionCheckpointNeedsTwoDomains$/^zone", "are in one zone"},
 		{"second rack of a batch", ignoreDomains, "TestRegressionCheckpointNeedsTwoDomains$/^rack", "are in one rack"},
+		{"wait of a batch for a second rack", harness.Patch{
+			Path: "internal/client/shardclient/hint.go", Function: "hasCopies",
+			Statement: "return a.countCopies() >= copyCount && a.view.GetCopyRule().AllowsBatch(a.group, a.listCopies())",
+		}, "TestBatchWaitsForASecondRack", "the checkpoint waits for another rack"},
 		{"second zone of a record", ignoreDomains, "TestRegressionCommitNeedsSecondZoneAfterZoneDrain", "are in one zone"},
 		{"second zone in a catch-up", harness.Patch{Path: rulePath, Function: "IsEveryMajorityDurable", Statement: "return true"},
 			"TestRegressionLastMemberOfZoneCopiesEveryRecord", "records in zone c"},
@@ -338,6 +342,44 @@ func TestCommitWaitsForASecondRack(t *testing.T) {
 			start := time.Now()
 			s.requireSuccess("commit", owner.fillBlocks(0, 1, value))
 			s.requireEqual("the commit waits for another rack", time.Since(start) >= delay, true)
+		}
+		s.requireSuccess("close", owner.closeSession())
+	})
+}
+
+// Rack c is lost, so rack a has two replicas and a standby. The replica in rack b is late, but answers within timing.LateReplicaTimeout.
+func TestBatchWaitsForASecondRack(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) {
+		useShortLossTimeouts(changed)
+		changed.Racks = "aaabc"
+	}, func(s *scenario) {
+		const delay = timing.LateReplicaTimeout / 2
+		s.createStripes()
+		s.nodes[4].cutPower()
+		time.Sleep(time.Minute)
+		owner := s.openOn(memberLetters)
+		// The first batch times out, so the client knows at the second one that the replica is late.
+		for index, holdDuration := range []time.Duration{4 * timing.LateReplicaTimeout, delay} {
+			var heldCount atomic.Int64
+			release := s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+				if _, isBatch := message.Request.(*wire.WriteShard); isBatch && message.Server == s.nodes[3].name {
+					heldCount.Add(1)
+					return simnet.Hold
+				}
+				return simnet.Deliver
+			})
+			s.requireSuccess("commit", owner.fillBlocks(0, 1, byte('a'+index)))
+			lsn := owner.volume.GetStatus().LSN
+			for deadline := time.Now().Add(2 * checkpointDelay); heldCount.Load() == 0 && time.Now().Before(deadline); {
+				time.Sleep(delay / 10)
+			}
+			s.requireEqual("rack b is sent the batch", heldCount.Load() > 0, true)
+			time.Sleep(delay)
+			s.requireEqual("the checkpoint waits for another rack", s.observer.getStoredCheckpointLSN(s.model.name) < lsn, true)
+			time.Sleep(holdDuration - delay)
+			release()
+			time.Sleep(delay)
+			s.requireEqual("LSN of the checkpoint", s.observer.getStoredCheckpointLSN(s.model.name), lsn)
 		}
 		s.requireSuccess("close", owner.closeSession())
 	})
