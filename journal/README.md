@@ -265,6 +265,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The status was healthy with a monitor outside the quorum](bug-healthy-with-isolated-monitor.md)
 - [`healthy` with a damaged replica after a restart](bug-healthy-with-unverified-blocks.md)
 - [`healthy` in groups that survived no restart](bug-healthy-without-a-standby.md)
+- [After a restore, a node was refused because its peers had copied its commits](bug-holder-refused-for-its-own-commits.md)
 - [The extension aborted its host, kept it alive, or refused a child's opens](bug-host-aborts-or-never-exits.md)
 - [The loss of one host during a drain stopped groups](bug-host-loss-during-a-swap.md)
 - [The loss of one host while groups changed their size lost commits](bug-host-loss-while-groups-resize.md)

@@ -7,11 +7,11 @@ With 0.6 GiB on `file://` and a loaded machine, five consecutive transactions of
 
 A pass still reads the whole database on the nodes, so the gap of a large one exceeds seconds. Two ways to avoid that were compared on paper only:
 
-- Forwarding the chunks only moves the limit from 3 MiB. That [was done later](bug-backup-log-lacks-chunks.md), up to 7 MiB.
+- Forwarding the chunks needs fragments and a new kind of run, and the owner's 32 MiB would only move the limit from 3 MiB. [An attempt without fragments was undone](bug-backup-log-lacks-chunks.md).
 - A pass of only the changed blocks needs the list of them from every owner since the last point, and still downloads the digests of the whole parent.
 
 A restore to a time in a gap gives the state before it, and prints that state's time. Failing instead would end `--at` for backups that only `create` writes, in which every time between two points is in a gap.
 
 **Cost.** While a database repeats large transactions, the nodes read it for up to half of the time, instead of at 64 MiB/s, and it gets more points.
 
-**Tests.** `TestGapOfALargeDatabaseWaitsOnlyAsLongAsItsLastIncrement`. `TestLogHasTransactionsInChunks` shows the gap.
+**Tests.** `TestGapOfALargeDatabaseWaitsOnlyAsLongAsItsLastIncrement`. `TestKnownBugLogLacksTransactionsInChunks` shows the gap.

@@ -132,7 +132,7 @@ func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardR
 			continue
 		}
 		for index := range log.Records {
-			if err := archive.ValidateRecord(&log.Records[index]); err != nil {
+			if err := archive.ValidateRecord(&log.Records[index].Record); err != nil {
 				return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
 			}
 		}
@@ -171,8 +171,7 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	for _, unstored := range c.unstored {
 		totalSize += unstored.size
 	}
-	// Chunks get only half, so that large transactions cause no gap in the logs of other databases.
-	if totalSize > maxCollectedSize || totalSize > maxCollectedSize/2 && slices.ContainsFunc(logs, wire.ForwardedLog.HasChunks) {
+	if totalSize > maxCollectedSize {
 		return fmt.Errorf("%w: the bucket has not taken the last %d bytes", wire.StatusOverloaded, totalSize-size)
 	}
 	if c.open != nil && c.open.size+size > archive.MaxLogObjectSize {

@@ -285,15 +285,3 @@ func TestLostBundleBeforeAStoredOneIsDamage(t *testing.T) {
 		require.Equal(t, isStored, errors.Is(audit.Damage, archive.ErrDamaged))
 	}
 }
-
-func TestChunksLeaveRoomForOtherRecords(t *testing.T) {
-	t.Parallel()
-	c, _ := newTestCollector(t)
-	c.unstored = []*bundle{{size: maxCollectedSize / 2}}
-	request := buildRequest(testName, 1)
-	record := &request.Logs[0].Records[0]
-	record.Payload = codec.AppendValue([]byte{byte(wire.RecordChunkIndex)}, &wire.ChunkIndex{})
-	record.Checksum = record.ComputeChecksum()
-	require.ErrorIs(t, c.addRecords(&tenant, request, time.Now()), wire.StatusOverloaded)
-	require.NoError(t, c.addRecords(&tenant, buildRequest(testName, 1), time.Now()))
-}

@@ -20,7 +20,6 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of TestClaimsHoldOnAFaultyBucket")
 	seedCount = flag.Uint64("seed-count", 2, "number of its seeds")
-	rowCount  = flag.Int("row-count", 3, "rows in each of its commits; 4000 need chunks")
 )
 
 // content is one state of a database or snapshot, which the cluster had from some time between startTime and endTime on.
@@ -137,7 +136,7 @@ func (c *claimChecker) recordChange(changed *subject, action func()) {
 }
 
 func (c *claimChecker) commitRows(database *subject) {
-	c.recordChange(database, func() { c.executeAndClose(database.name, insertRows(*rowCount)) })
+	c.recordChange(database, func() { c.executeAndClose(database.name, insertRows(3)) })
 }
 
 // undoCommit lets the services log a commit, and stops them before its undo.

@@ -238,7 +238,7 @@ func TestNodesDoNotNameARevokedService(t *testing.T) {
 	}
 }
 
-// No service gets a large transaction whose owner exits before the service answers, or the commits of a process that exits while none runs.
+// No service gets the commits of a process that exits while the service is stopped, or while none runs.
 func TestLogHasEveryCommit(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
@@ -266,7 +266,7 @@ func TestLogHasEveryCommit(t *testing.T) {
 		knownbug.ExpectFailure(t, description, violation)
 	}
 	require.NoError(t, running.Process.Signal(syscall.SIGSTOP))
-	expectGap("a large transaction leaves a gap in the backup", insertRows(5000), func() { require.NoError(t, running.Process.Signal(syscall.SIGCONT)) })
+	expectGap("a process that exits beside a paused service leaves a gap", insertRows(5000), func() { require.NoError(t, running.Process.Signal(syscall.SIGCONT)) })
 	running.stop()
 	expectGap("a process that exits during a restart of the backup service leaves a gap", insertRows(1), func() { s.startService() })
 }

@@ -42,7 +42,7 @@ func (r *LogReader) AuditSeries(ctx context.Context, s Series, readsContent bool
 	if readsContent {
 		err = s.verifyLayers(ctx, state.manifest.layers)
 		if audit.NeedsBase = err != nil; err == nil {
-			err = state.walkLog(ctx, func(*wire.TimedRecord) error { return nil })
+			err = state.walkLog(ctx, func(*wire.Record) error { return nil })
 		}
 	} else {
 		err = state.FollowDirectories(ctx)

@@ -96,7 +96,6 @@ func FuzzDecodeLog(f *testing.F) {
 	record := wire.Record{Position: wire.Position{Size: 2 * blockSize}, Payload: delta.AppendWholeBlock([]byte{byte(wire.RecordDeltas)}, 1, 5, make([]byte, blockSize))}
 	f.Add(codec.AppendValue(nil, &runDirectory{entries: []runEntry{entry}}))
 	f.Add(codec.AppendValue(nil, &runContent{&entry, []wire.TimedRecord{{Record: record}, {Record: record}}}))
-	f.Add(codec.AppendValue(nil, &runContent{&entry, []wire.TimedRecord{convertToChunks(wire.TimedRecord{Record: record})}}))
 	f.Add([]byte("0000000000000001-0000000000000002-0000000000000003-0000000000000004.0000005.stored"))
 	file, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
 	require.NoError(f, err)
@@ -110,7 +109,7 @@ func FuzzDecodeLog(f *testing.F) {
 		content, replayer := runContent{entry: &entry}, replayer{file: file}
 		require.Error(t, codec.DecodeValue(data, &content))
 		for index := range content.records {
-			_ = replayer.addRecord(t.Context(), &content.records[index])
+			_ = replayer.addRecord(t.Context(), &content.records[index].Record)
 		}
 		_ = replayer.applyChanges(t.Context())
 		for _, object := range parseLogNames(logDirectory, []string{string(data)}) {

@@ -77,7 +77,7 @@ func TestLostLogObjectOfADeletedDatabaseIsDamage(t *testing.T) {
 		f.loseLogObject(f.listLogKeys(logDirectory)[0])
 		state, err := f.series.NewLogReader().FindState(f.Context(), f.series, nil)
 		require.NoError(f, err)
-		require.ErrorIs(f, state.walkLog(f.Context(), func(*wire.TimedRecord) error { return nil }), ErrDamaged)
+		require.ErrorIs(f, state.walkLog(f.Context(), func(*wire.Record) error { return nil }), ErrDamaged)
 		verification, err := f.series.Verify(f.Context())
 		require.NoError(f, err)
 		require.Len(f, verification.Problems, 1)

@@ -63,7 +63,7 @@ func (f *logFixture) commitRecords(count int) (records []wire.TimedRecord) {
 		}
 		record := wire.Record{Position: f.database.position, PreviousChecksum: previous.position.Checksum, OriginEpoch: 3, Payload: payload}
 		record.Checksum = record.ComputeChecksum()
-		require.NoError(f, ValidateRecord(&wire.TimedRecord{Record: record}))
+		require.NoError(f, ValidateRecord(&record))
 		f.database.position = record.Position
 		f.states[time.Now().Unix()] = f.database
 		records = append(records, wire.TimedRecord{Record: record, Time: time.Now().UnixMicro()})

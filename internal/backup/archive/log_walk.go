@@ -17,7 +17,7 @@ const readAheadSize = 32 << 20
 // logWalk follows the checksum chain from a point. Runs may overlap, repeat each other, and belong to different histories.
 type logWalk struct {
 	*State
-	visit func(*wire.TimedRecord) error
+	visit func(*wire.Record) error
 	// unread and loaded are the runs that the walk has not passed, by their first LSN.
 	unread []runEntry
 	loaded []loadedRun
@@ -33,7 +33,7 @@ type loadedRun struct {
 }
 
 // walkLog passes each record after the point to visit, up to the first gap or the time limit, and sets s.Position and s.Time.
-func (s *State) walkLog(ctx context.Context, visit func(*wire.TimedRecord) error) error {
+func (s *State) walkLog(ctx context.Context, visit func(*wire.Record) error) error {
 	if s.Position, s.Time = s.manifest.Position, s.manifest.Time; !s.manifest.StartsLog() {
 		return nil
 	}
@@ -104,7 +104,7 @@ func (w *logWalk) visitRecords(ctx context.Context) error {
 		if record == nil {
 			return err
 		}
-		if err := w.visit(record); err != nil {
+		if err := w.visit(&record.Record); err != nil {
 			return err
 		}
 		if w.Position = record.Position; record.Time > w.Time.UnixMicro() {
@@ -158,7 +158,7 @@ func (w *logWalk) findBranchTime(ctx context.Context, record *wire.TimedRecord) 
 	}
 	branch, state := *w, *w.State
 	state.Position, state.Time = record.Position, time.UnixMicro(record.Time)
-	branch.State, branch.visit = &state, func(*wire.TimedRecord) error { return nil }
+	branch.State, branch.visit = &state, func(*wire.Record) error { return nil }
 	err := branch.visitRecords(ctx)
 	w.branchTimes[mark] = state.Time.UnixMicro()
 	return w.branchTimes[mark], err

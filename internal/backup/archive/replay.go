@@ -32,8 +32,8 @@ type replayer struct {
 	size         int
 }
 
-// addRecord retains the payload and chunks of record until applyChanges.
-func (r *replayer) addRecord(ctx context.Context, record *wire.TimedRecord) error {
+// addRecord retains the payload of record until applyChanges.
+func (r *replayer) addRecord(ctx context.Context, record *wire.Record) error {
 	for change, err := range listChanges(record) {
 		if err != nil {
 			return fmt.Errorf("%w: the record at LSN %d: %w", ErrDamaged, record.LSN, err)

@@ -3,7 +3,6 @@ package archive
 import (
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
@@ -76,7 +75,7 @@ func EstimateRunSize(records []wire.TimedRecord) (size int) {
 }
 
 // ValidateRecord returns an error unless record can be replayed.
-func ValidateRecord(record *wire.TimedRecord) error {
+func ValidateRecord(record *wire.Record) error {
 	if !record.IsSelfContained() || record.LSN == 0 || record.Size > placement.MaxDatabaseSize || len(record.Payload) > wire.MaxPayloadSize || record.ComputeChecksum() != record.Checksum {
 		return fmt.Errorf("the record at LSN %d has a wrong kind, size or checksum", record.LSN)
 	}
@@ -88,37 +87,16 @@ func ValidateRecord(record *wire.TimedRecord) error {
 	return nil
 }
 
-// listDeltaPayloads returns the payload of a self-contained record, or else its chunks, which it has compared with the record's index.
-func listDeltaPayloads(record *wire.TimedRecord) ([][]byte, error) {
-	if !record.HasChunkIndex() && len(record.Chunks) == 0 {
-		return [][]byte{record.Payload}, nil
-	}
-	ids, err := record.ListChunks()
-	if err == nil && !slices.EqualFunc(ids, record.Chunks, func(id wire.ChunkID, chunk []byte) bool {
-		return wire.GetRecordKind(chunk) == wire.RecordDeltas && wire.ComputeChunkChecksum(chunk) == id.Checksum
-	}) {
-		err = fmt.Errorf("its %d chunks are not the %d that it indexes", len(record.Chunks), len(ids))
-	}
-	return record.Chunks, err
-}
-
 // listChanges yields the deltas of a self-contained record, and ends after an error.
-func listChanges(record *wire.TimedRecord) iter.Seq2[delta.Block, error] {
+func listChanges(record *wire.Record) iter.Seq2[delta.Block, error] {
 	return func(yield func(delta.Block, error) bool) {
-		payloads, err := listDeltaPayloads(record)
-		if err != nil {
-			yield(delta.Block{}, err)
-			return
-		}
-		for _, payload := range payloads {
-			for remaining := payload[min(len(payload), 1):]; len(remaining) > 0; {
-				change, rest, err := delta.ParseBlock(remaining)
-				if blockCount := placement.CountBlocks(min(record.Size, placement.MaxDatabaseSize)); err == nil && change.Index >= blockCount {
-					err = fmt.Errorf("it changes block %d of %d", change.Index, blockCount)
-				}
-				if remaining = rest; !yield(change, err) || err != nil {
-					return
-				}
+		for remaining := record.Payload[min(len(record.Payload), 1):]; len(remaining) > 0; {
+			change, rest, err := delta.ParseBlock(remaining)
+			if blockCount := placement.CountBlocks(min(record.Size, placement.MaxDatabaseSize)); err == nil && change.Index >= blockCount {
+				err = fmt.Errorf("it changes block %d of %d", change.Index, blockCount)
+			}
+			if remaining = rest; !yield(change, err) || err != nil {
+				return
 			}
 		}
 	}
@@ -140,10 +118,7 @@ func (r *runContent) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &record.Size)
 		codec.CodeInteger(c, &record.Next)
 		codec.CodeInteger(c, &record.OriginEpoch)
-		if codec.CodeBytes(c, &record.Payload); record.HasChunkIndex() {
-			codec.CodeSlice(c, &record.Chunks, codec.CodeBytes)
-		}
-		if c.IsDecoding() {
+		if codec.CodeBytes(c, &record.Payload); c.IsDecoding() {
 			record.LSN, record.PreviousChecksum, record.Exists = previous.LSN+1, previous.Checksum, true
 			record.Checksum, record.Time, record.IsLate = record.ComputeChecksum(), previousTime+elapsed, r.entry.isLate
 		}

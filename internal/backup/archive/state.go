@@ -76,7 +76,7 @@ func (s *State) Extract(ctx context.Context, file *os.File, addProgress func(int
 		return err
 	}
 	replayer := &replayer{file: file, checksumSeed: s.manifest.checksumSeed}
-	if err := s.walkLog(ctx, func(record *wire.TimedRecord) error { return replayer.addRecord(ctx, record) }); err != nil {
+	if err := s.walkLog(ctx, func(record *wire.Record) error { return replayer.addRecord(ctx, record) }); err != nil {
 		return err
 	}
 	if err := replayer.applyChanges(ctx); err != nil {
@@ -89,7 +89,7 @@ func (s *State) Extract(ctx context.Context, file *os.File, addProgress func(int
 // Otherwise it extracts s, in the empty file that useTemporaryFile passes to its argument.
 func (s *State) MatchesSource(ctx context.Context, source Source, useTemporaryFile func(use func(*os.File) error) error) (bool, error) {
 	hasPayload := false
-	err := s.walkLog(ctx, func(record *wire.TimedRecord) error {
+	err := s.walkLog(ctx, func(record *wire.Record) error {
 		hasPayload = hasPayload || len(record.Payload) > 0
 		return nil
 	})

@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -96,36 +95,6 @@ func (d *destination) removeBatches() (batches []batch) {
 
 func (d *destination) dropBatches() { releaseBatches(d.removeBatches()) }
 
-// tryDropChunks drops the newest waiting record with chunks, and reports whether there was one.
-func (d *destination) tryDropChunks() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for index, dropped := range slices.Backward(d.batches) {
-		if dropped.HasChunks() {
-			d.batches, d.size = slices.Delete(d.batches, index, index+1), d.size-dropped.size
-			releaseBatches([]batch{dropped})
-			return true
-		}
-	}
-	return false
-}
-
-// deferChunks moves the waiting records with chunks, and their successors in the same database, behind all others.
-func (d *destination) deferChunks() {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	var preferred, deferred []batch
-	isDeferred := map[string]bool{}
-	for _, waiting := range d.batches {
-		if waiting.HasChunks() || isDeferred[waiting.Name] {
-			deferred, isDeferred[waiting.Name] = append(deferred, waiting), true
-		} else {
-			preferred = append(preferred, waiting)
-		}
-	}
-	d.batches = slices.Concat(preferred, deferred)
-}
-
 func (d *destination) suspendSending() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -183,17 +152,11 @@ func (d *destination) runSender() {
 		}
 		if err == nil {
 			d.applyReceipt(receipt, batches)
-			if releaseBatches(batches); slices.ContainsFunc(logs, wire.ForwardedLog.HasChunks) {
-				d.deferChunks()
-			}
+			releaseBatches(batches)
 			continue
 		}
 		if d.returnBatches(batches); d.failureTime.IsZero() {
 			d.failureTime = startTime
-		}
-		// The link may be too slow, or the service too full, for a record with chunks, which would then block all others.
-		for (time.Since(startTime) >= transport.CallTimeout || errors.Is(err, wire.StatusOverloaded)) && d.tryDropChunks() {
-			continue
 		}
 		if clock.Sleep(client.GetContext(), retryDelay) != nil {
 			d.dropBatches()

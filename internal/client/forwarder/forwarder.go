@@ -212,7 +212,6 @@ func dispatchBatches(destinations []*destination, name string, batches []batch) 
 }
 
 // dropExcessBatches empties the fullest destinations, so that a slow service causes no gap in the logs of the others.
-// It first drops their records with chunks, so that large transactions cause no gap in the logs of other databases.
 func (f *Forwarder) dropExcessBatches() {
 	for {
 		totalSize := 0
@@ -226,8 +225,6 @@ func (f *Forwarder) dropExcessBatches() {
 			}
 			return
 		}
-		if fullest := slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }); !fullest.tryDropChunks() {
-			fullest.dropBatches()
-		}
+		slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }).dropBatches()
 	}
 }

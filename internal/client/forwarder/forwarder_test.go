@@ -2,7 +2,6 @@ package forwarder
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -37,16 +36,11 @@ type fakeNetwork struct {
 	recordTimes map[uint64]time.Time
 	// lateLSNs has those of the records with IsLate, which recordTimes omits.
 	lateLSNs []uint64
-	// chunkDelay is the duration of a request with chunks.
-	chunkDelay time.Duration
 }
 
 // receiveRecords returns the delay of request, and dates its records as a service does.
 func (n *fakeNetwork) receiveRecords(request *wire.ForwardRecords, reply *wire.Reply) time.Duration {
 	delay := max(time.Until(n.healTime), 0)
-	if slices.ContainsFunc(request.Logs, wire.ForwardedLog.HasChunks) {
-		delay += n.chunkDelay
-	}
 	sendTime := time.Now().Add(delay).UnixMicro()
 	if reply.Clock.Time = time.Duration(sendTime) * time.Microsecond; request.MaxServiceTime != 0 {
 		sendTime = min(sendTime, request.MaxServiceTime)
@@ -64,10 +58,6 @@ func (n *fakeNetwork) receiveRecords(request *wire.ForwardRecords, reply *wire.R
 }
 
 func (n *fakeNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass, request wire.Message, completion transport.Completion) {
-	if forwarded, isForwarded := request.(*wire.ForwardRecords); isForwarded && endpoint.Address == "slow" && slices.ContainsFunc(forwarded.Logs, wire.ForwardedLog.HasChunks) {
-		time.AfterFunc(transport.CallTimeout, func() { completion.Complete(nil, os.ErrDeadlineExceeded) })
-		return
-	}
 	var delay time.Duration
 	n.mutex.Lock()
 	services, isPaused := slices.Clone(n.services), endpoint.Address == "paused" || n.pausedAddress != "" && endpoint.Address == n.pausedAddress

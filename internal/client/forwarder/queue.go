@@ -31,8 +31,6 @@ type Queue struct {
 	batches []batch
 	// lastRecordCount is that of the latest batch that the dispatcher has taken.
 	lastRecordCount int
-
-	staged stagedChunks
 }
 
 // batch is immutable once it has left its queue.
@@ -49,40 +47,35 @@ func (f *Forwarder) NewQueue(name string) *Queue {
 
 // AddRecord copies a committed record, or drops it. It never waits for a service. isLate is wire.TimedRecord.IsLate.
 func (q *Queue) AddRecord(record *wire.Record, isLate bool) {
-	if !q.forwarder.isEnabled() || !record.IsSelfContained() {
-		return
-	}
-	if !record.HasChunkIndex() {
-		q.appendRecord(wire.TimedRecord{Record: *record, IsLate: isLate})
-	} else if chunks := q.takeChunks(record); chunks != nil {
-		q.appendRecord(wire.TimedRecord{Record: *record, IsLate: isLate, Chunks: chunks})
+	if q.forwarder.isEnabled() && record.IsSelfContained() {
+		q.appendRecord(record, isLate)
 	}
 }
 
 // AddDeletion reports that of a snapshot. The queue must get no record.
 func (q *Queue) AddDeletion() {
 	if q.forwarder.isEnabled() {
-		q.appendRecord(wire.TimedRecord{})
+		q.appendRecord(&wire.Record{}, false)
 	}
 }
 
-func (q *Queue) appendRecord(timed wire.TimedRecord) {
+func (q *Queue) appendRecord(record *wire.Record, isLate bool) {
 	f := q.forwarder
-	timed.Time = f.client.Clock().Microseconds()
+	timed := wire.TimedRecord{Record: *record, Time: f.client.Clock().Microseconds(), IsLate: isLate}
 	size := timed.EstimateSize()
-	if queuedSize := f.queuedSize.Add(int64(size)); queuedSize > maxQueuedSize || size > wire.MaxForwardedSize {
+	if queuedSize := f.queuedSize.Add(int64(size)); queuedSize > maxQueuedSize {
 		f.queuedSize.Add(-int64(size))
 		return
 	} else if queuedSize >= maxRequestSize/2 {
 		defer channels.Notify(f.flushRequests)
 	}
-	timed.Payload = bytes.Clone(timed.Payload)
+	timed.Payload = bytes.Clone(record.Payload)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.batches) == 0 {
 		f.addReadyQueue(q)
 	}
-	if count := len(q.batches); count == 0 || q.batches[count-1].size+size > maxRequestSize || q.batches[count-1].HasChunks() || timed.HasChunkIndex() {
+	if len(q.batches) == 0 || q.batches[len(q.batches)-1].size+size > maxRequestSize {
 		timelineID := f.client.GetView().Tracker.GetHistory().GetPosition().TimelineID
 		q.batches = append(q.batches, batch{wire.ForwardedLog{Name: q.name, TimelineID: timelineID, Records: make([]wire.TimedRecord, 0, q.lastRecordCount+1)}, q, 0})
 		q.unsentCount.Add(1)

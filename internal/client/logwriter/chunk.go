@@ -120,7 +120,6 @@ func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
 		return wire.ChunkID{}, fmt.Errorf("%w: write a chunk for LSN %d: %w", cluster.ErrUnavailable, request.ID.LSN, err)
 	}
 	w.chunks.addChunk(request.ID, holders, w.client.GetView())
-	w.Backup.AddChunk(request.ID, payload)
 	return request.ID, nil
 }
 
@@ -161,7 +160,6 @@ func (w *Writer) ConfirmChunks(ctx context.Context) (isComplete bool, err error)
 // ReleaseChunks follows the end of a transaction, and of all its calls of WriteChunk. No later Append may index those chunks.
 // Members keep them until a checkpoint reaches their LSN, so without a commit the writer provides the record and the checkpoint.
 func (w *Writer) ReleaseChunks() {
-	w.Backup.ReleaseChunks()
 	if lsn := w.chunkLSN.Swap(0); lsn > w.getCommitted().LSN {
 		w.discardedLSN.Store(lsn)
 	}

@@ -17,8 +17,6 @@ const (
 	AnnouncementLifetime = 5 * time.Second
 	// ForwardInterval is the longest time for which an owner gathers records before it sends them.
 	ForwardInterval = 100 * time.Millisecond
-	// MaxForwardedSize bounds the EstimateSize of a TimedRecord, which must fit in one message.
-	MaxForwardedSize = MaxMessageSize * 7 / 8
 )
 
 // BackupService describes a process that receives ForwardRecords.
@@ -84,51 +82,25 @@ type TimedRecord struct {
 	Time int64
 	// IsLate says that the owner has learned this in a recovery, so the commit can be much earlier than Time.
 	IsLate bool
-	// Chunks has the payloads that a RecordChunkIndex names, in the order of ListChunks. The record's checksum covers them through that index.
-	Chunks [][]byte
-}
-
-// HasChunkIndex reports whether the blocks of r are in chunks.
-func (r *Record) HasChunkIndex() bool { return GetRecordKind(r.Payload) == RecordChunkIndex }
-
-// ListChunks returns the chunks that r indexes, if any.
-func (r *Record) ListChunks() ([]ChunkID, error) {
-	if !r.HasChunkIndex() {
-		return nil, nil
-	}
-	var index ChunkIndex
-	err := codec.DecodeValue(r.Payload[1:], &index)
-	return index.ListChunks(), err
 }
 
 // CodeFields implements codec.Value.
 func (r *TimedRecord) CodeFields(c *codec.Codec) {
 	r.Record.CodeFields(c)
 	codec.CodeInteger(c, &r.Time)
-	if codec.CodeBool(c, &r.IsLate); c.HasVersion(version5) {
-		codec.CodeSlice(c, &r.Chunks, codec.CodeBytes)
-	}
+	codec.CodeBool(c, &r.IsLate)
 }
 
-// timedRecordOverhead exceeds the size of a TimedRecord without its payload and chunks when encoded, and approximates it in memory. Stored runs depend on it.
+// timedRecordOverhead exceeds the size of a TimedRecord without its payload, both encoded and in memory.
 const timedRecordOverhead = 96
 
-// chunkOverhead is the size of a slice header, which exceeds that of an encoded length.
-const chunkOverhead = 24
-
 // EstimateSize returns an upper bound of the record's size in bytes.
-func (r *TimedRecord) EstimateSize() int {
-	size := timedRecordOverhead + len(r.Payload)
-	for _, chunk := range r.Chunks {
-		size += chunkOverhead + len(chunk)
-	}
-	return size
-}
+func (r *TimedRecord) EstimateSize() int { return timedRecordOverhead + len(r.Payload) }
 
-// IsSelfContained reports whether r, its chunks and the content of an existing database before it determine the content after it.
+// IsSelfContained reports whether r and the content of an existing database before it determine the content after it.
 func (r *Record) IsSelfContained() bool {
 	kind := GetRecordKind(r.Payload)
-	return r.Exists && (kind == RecordDeltas || kind == RecordEmpty || kind == RecordChunkIndex)
+	return r.Exists && (kind == RecordDeltas || kind == RecordEmpty)
 }
 
 // ForwardedLog has records of one database, for which IsSelfContained holds, or else reports the deletion of a snapshot.
@@ -150,9 +122,6 @@ func (l *ForwardedLog) CodeFields(c *codec.Codec) {
 func (l ForwardedLog) IsDeletion() bool {
 	return len(l.Records) == 1 && !l.Records[0].Exists && placement.GetDatabaseName(l.Name) != l.Name
 }
-
-// HasChunks reports whether l is a record with chunks. A sender gives each of those a log of its own.
-func (l ForwardedLog) HasChunks() bool { return len(l.Records) == 1 && l.Records[0].HasChunkIndex() }
 
 // ForwardRecords gives committed records to a backup service. The reply's Clock.Time counts from the Unix epoch.
 type ForwardRecords struct {
@@ -186,7 +155,7 @@ func (r *ForwardRecords) CodeFields(c *codec.Codec) {
 		codec.CodeValues(c, &r.Logs)
 	default:
 		// A service of release 0.3.0 would refuse the whole request.
-		codec.CodeValues(c, new(slices.DeleteFunc(slices.Clone(r.Logs), func(log ForwardedLog) bool { return log.IsDeletion() || log.HasChunks() })))
+		codec.CodeValues(c, new(slices.DeleteFunc(slices.Clone(r.Logs), ForwardedLog.IsDeletion)))
 	}
 }
 
