@@ -23,4 +23,4 @@ The first version had a second thread-local structure of 16 bytes. Each forked g
 
 ## Cost
 
-`SQLITE_BUSY` can come 1 ms late, and a `COMMIT` that follows such a `BEGIN IMMEDIATE` within 100 ms can wait that unused time longer. Throughput was not measured.
+`SQLITE_BUSY` can come 1 ms late, and a `COMMIT` that follows such a `BEGIN IMMEDIATE` within 100 ms can wait that unused time longer. A saturated pool was [no slower](cost-of-the-0.3.1-fixes.md).

@@ -13,3 +13,12 @@ Cells give the median and the range.
 | | Client CPU per commit, µs | 129.5 (127.2-135.2) | 132.7 (132.2-137.9) |
 
 Only the saturated client's CPU lies outside the release's range, by about 2%. The `large` shape, the agent and readers are not measured here.
+
+Two later comparisons with `35f76b0e` used the same method on a busier host:
+
+| Shape, saturated | Commit | Commits/s of 0.3.0 | With the fixes |
+|---|---|---|---|
+| `server` | `f9a2df16` | 61,100 (56,500-63,000) | 60,300 (59,500-65,000) |
+| `pool`, for 10 s | `fba19e08` | 608 (556-640) | 661 (659-712) |
+
+In both, the whole run took 3% more CPU time. The pool's runs follow the [change of the lock queue](bug-busy-error-precedes-timeout.md), and their storage CPU per commit varied by a tenth.
