@@ -15,6 +15,10 @@ The list of shards required an answer from all three replicas. The status awaite
 
 Neither awaits a node whose disk is given up. That disk can never serve again, so it has no copy that the answer could lack.
 
+## Cost
+
+None was found or measured.
+
 ## Tests
 
 `TestCheckAndStatusAwaitNoAbandonedNode`.

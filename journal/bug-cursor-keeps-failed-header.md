@@ -15,6 +15,10 @@ While the pager has an error or the snapshot has a revoked commit, the preparati
 
 A statement that was prepared earlier makes no call to the VFS, and still gives that value. Two options were not built: a trace hook that interrupts it would also end the connection's cursors on other databases, and restoring page 1 needs SQLite's private `MemPage` and a copy of the old header.
 
+## Cost
+
+Those PRAGMAs fail until the cursor has ended. No time was measured.
+
 ## Test
 
 `TestHeaderOfFailedCommitIsHiddenBesideCursor` fails without the fix, and has the expected failure for the prepared statement.

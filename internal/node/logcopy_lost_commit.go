@@ -94,7 +94,7 @@ func (c *logCopier) checkNoLostCommit() (err error) {
 }
 
 // readHeaders is the catchup.HeaderReader for the node and all sources.
-func (c *logCopier) readHeaders(name string) (*commitlog.Union, error) {
+func (c *logCopier) readHeaders(name string) (catchup.Headers, error) {
 	var sources []commitlog.Source
 	if database := c.node.locks.GetDatabase(name, c.groupIndex); database != nil {
 		sources = append(sources, createLocalSource(database))

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -42,8 +41,13 @@ type LostCommit struct {
 	LSN  uint64
 }
 
+// Headers is implemented by commitlog.Union.
+type Headers interface {
+	ProvesAncestor(ancestor, descendant wire.Position) bool
+}
+
 // HeaderReader reads the record headers of the database called name from the disk and from the members that it is compared with.
-type HeaderReader func(name string) (*commitlog.Union, error)
+type HeaderReader func(name string) (Headers, error)
 
 // ListLost compares the commits of a disk at diskTick with lists, and returns the lost ones in name order, with an error those found before it.
 // It omits a database whose logs have no record since the loss, or agree with the disk's, because the disk then only brings its commits back.
@@ -93,7 +97,7 @@ func (l *initialLog) listStatesAfterLoss(name string, diskTick uint64, lists []*
 }
 
 // agreesWith reports whether headers prove that the log of state extends l, or is a part of l.
-func (l *initialLog) agreesWith(state *wire.LockState, headers *commitlog.Union) bool {
+func (l *initialLog) agreesWith(state *wire.LockState, headers Headers) bool {
 	// A restore reuses epochs, so another owner can write the same first records. Its next one would conflict with l.
 	hasRivalOwner := !state.Lock.IsReleased && state.Lock.Epoch <= l.lock.Epoch && state.Lock.Owner.Token != l.lock.Owner.Token
 	return headers.ProvesAncestor(l.last, state.Last) || !hasRivalOwner && headers.ProvesAncestor(state.Last, l.last)

@@ -53,7 +53,7 @@ func TestListLostRequiresRecordOutsideDiskLog(t *testing.T) {
 				{StartGeneration: generation, Locks: []wire.LockState{{Name: state.Name, StartLSN: endLSN}}},
 				{DiskTick: test.diskTick, Locks: []wire.LockState{state}},
 			}
-			lost, err := NewInitialCommits([]wire.LockState{diskState}).ListLost(diskTick, lists, func(string) (*commitlog.Union, error) {
+			lost, err := NewInitialCommits([]wire.LockState{diskState}).ListLost(diskTick, lists, func(string) (Headers, error) {
 				return commitlog.ReadUnion(t.Context(), []commitlog.Source{diskSource, source}, 1)
 			})
 			require.NoError(t, err)
