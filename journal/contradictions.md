@@ -21,3 +21,38 @@ A model that listed the promises of release 0.2.0 found twenty places where two 
 | Names with control characters | The product refuses them before it stores anything. The page on SQLite omitted that |
 | Three or five monitors, but an example with one | The example has three |
 | The result code for an incompatible protocol | The table of errors lacked `SQLITE_CANTOPEN` |
+
+## Release 0.3.0
+
+Another model listed the contradictions of that release. In most of these the wording changed and the product did not, so the table says which.
+
+| Texts | Result |
+|---|---|
+| The promises hold under any faults of the model, but known issues lie inside it | The promise stands, and those are open bugs |
+| Opens, deletes and restarts work on full disks, and a power loss needs no operator, but some do not | Both promises stand. [Fixed in part](bug-full-disks-have-no-way-out.md), and the rest is a known issue |
+| A deleted clone's rows are erased, but stay in a relative's files | [Fixed in part](bug-deleted-clone-stays-in-relatives.md), and the rest is a known issue |
+| No earlier owner writes, except after a restore of all servers | [Fixed](bug-survivor-reads-beside-restored-state.md) |
+| A recovery lists the damaged databases, but not those with lost chunks | [Fixed](bug-damage-list-omits-content.md) |
+| No cache is shared, but `ATTACH` joins an in-memory database | [Fixed](bug-shared-cache-ignores-uri.md) |
+| A certificate sees only its prefix, but lists all limits | [Fixed](bug-foreign-limit-prefixes.md) |
+| Every database outlasts the loss of a zone, or only with two zones of several nodes | Wording. One remaining node cannot hold a commit that survives its own loss |
+| A returning node causes no copy, but some shards are copied | Wording, and a known issue. Without the copy a shard would stay on one replica, or its hints would fill the disks |
+| No routine change fails a commit, but a limit does | Wording. Failing commits is the purpose of a limit, so it has left that list. Its effect on other transactions is a bug |
+| A restore gives any time, but in a gap an older state | Wording. The gaps are a known issue |
+| Skip no release, or skip some after a stop | Wording. The rule is for a rolling upgrade |
+| `SQLITE_BUSY` at an open means another owner, or a restart of the nodes | Wording, and a known issue |
+| Applications are unchanged, but some SQL must change | Wording. The first sentence links to the differences |
+
+## Where a fix of release 0.3.1 refuses or delays more
+
+A model that compared the two manuals listed these. Each removes a loss, a wrong answer or a way to stop another tenant, so it stays.
+
+| Change | Reason |
+|---|---|
+| A commit needs two hosts and two zones | [One failure domain could hold all copies](bug-copies-in-one-failure-domain.md) |
+| With group commit, `sqlite_dbpage`, `sqlite_schema` and the backup API wait for pending commits | [They showed commits that failed](bug-first-page-shows-pending-commit.md) |
+| `backup create` downloads the newest state first | It built on damaged objects, and reported success |
+| Connectors refuse a statement beside an unfinished write | [Its success preceded the commit](bug-other-connectors-hide-failed-commits.md) |
+| A write in C beside a statement that has got `SQLITE_BUSY` can give `SQLITE_LOCKED` | [It succeeded and was never stored](bug-blocked-write-defers-commits.md) |
+| One certificate has a share of a server's connections and pins | [It could take them all](bug-pins-of-one-certificate.md) |
+| A live owner refuses an open after 2 s at the earliest | [An agent's closed database was called locked](bug-retained-lease-refuses-open.md) |
