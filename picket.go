@@ -33,6 +33,9 @@ import (
 // settlementTimeout is how long the pool waits to learn whether a connection has survived an outage.
 const settlementTimeout = time.Second
 
+// cancellationInterval is the time between two cancellations of one open. The agent ignores one that precedes the open.
+const cancellationInterval = 100 * time.Millisecond
+
 func init() {
 	sql.Register("picket", &Driver{})
 }
@@ -99,7 +102,7 @@ func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
 
 func (c *connector) awaitConnection(ctx context.Context, pending pendingOpen) (driver.Conn, error) {
 	result, isFinished := c.opens.awaitOpen(ctx, pending)
-	if deadline, hasDeadline := ctx.Deadline(); isFinished && (result.err == nil || !hasDeadline || time.Now().Before(deadline)) {
+	if deadline, hasDeadline := ctx.Deadline(); isFinished && (result.err == nil || ctx.Err() == nil && (!hasDeadline || time.Now().Before(deadline))) {
 		return result.connection, result.err
 	}
 	<-ctx.Done() // The agent can notice the deadline first.
@@ -110,7 +113,12 @@ func (c *connector) awaitConnection(ctx context.Context, pending pendingOpen) (d
 func (c *connector) openConnection(ctx context.Context, database *engine.Database) (driver.Conn, error) {
 	uri := c.uri
 	if database == nil { // An abandoned open must not take the database from its owner.
-		uri += c.request.FormatDeadline(ctx)
+		openSuffix, cancelSuffix := c.request.FormatContext(ctx)
+		if uri += openSuffix; cancelSuffix != "" {
+			defer repeatAfterCancel(ctx, cancellationInterval, func() {
+				_, _, _ = linked.OpenConnection(new(sqlite3.SQLiteDriver), c.uri+cancelSuffix) // It always fails.
+			})()
+		}
 	}
 	connection, handle, err := linked.OpenConnection(&c.driver.SQLite, uri)
 	if err != nil && database == nil {

@@ -142,7 +142,7 @@ func (c *Conn) queryWrite(ctx context.Context, startQuery func(context.Context) 
 		}
 		// mattn/go-sqlite3 would return the error of ctx even from a step that has committed.
 		stepContext, maxRowCount = context.Background(), math.MaxInt
-		defer c.interruptOnCancel(ctx)()
+		defer repeatAfterCancel(ctx, interruptInterval, c.handle.Interrupt)()
 	}
 	var rows *guardedRows
 	result, err := startQuery(stepContext)
@@ -192,19 +192,19 @@ func isCalledByMethod(suffix string) bool {
 	return false
 }
 
-// interruptOnCancel interrupts the statements of c from the end of ctx until the call of stopInterrupts.
-func (c *Conn) interruptOnCancel(ctx context.Context) (stopInterrupts func()) {
+// repeatAfterCancel calls action once in each interval, from the end of ctx until the call of stopRepeating, which waits for it.
+func repeatAfterCancel(ctx context.Context, interval time.Duration, action func()) (stopRepeating func()) {
 	if ctx.Done() == nil {
 		return func() {}
 	}
 	stopRequests := make(chan struct{})
 	preventStart := context.AfterFunc(ctx, func() {
 		for {
-			c.handle.Interrupt()
+			action()
 			select {
 			case <-stopRequests:
 				return
-			case <-time.After(interruptInterval):
+			case <-time.After(interval):
 			}
 		}
 	})

@@ -14,14 +14,15 @@ SQLite's open has no context, so the agent kept requesting the handover until `l
 
 The driver adds the context's deadline to the URI of such an open, and the agent applies it to that open alone. A shorter `lock_timeout` was rejected: it would stay in the connection's URI, and fail its reopen after a crash of the agent.
 
-## What remains
+For a cancellation, the URI also has a random ID. When the context ends, the driver opens a URI that names that ID, which makes the agent cancel the running open and opens nothing. The agent's interface is therefore unchanged.
+The driver repeats this every 100 ms until the open has ended, because a cancellation can precede the open, or its repetition in the next agent.
 
-A cancellation without a deadline does not reach the agent. That needs a new message for a running call, which was not built.
+As without an agent, a handover that is ending just then can still complete. So can that of an agent which is draining, because the cancellation can go to the next agent. The deadline reaches both.
 
 ## Cost
 
-A step of the system's clock during such an open moves its deadline.
+A step of the system's clock during such an open moves its deadline. A canceled open occupies a second thread until the agent answers.
 
 ## Test
 
-`TestAbandonedOpenStopsItsTakeover` fails without the fix, and shows what remains.
+`TestAbandonedOpenStopsItsTakeover` fails without either part of the fix.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // checkOpenHasEnded fails while a goroutine with the profiler label called label is within an open of the driver.
@@ -60,8 +59,6 @@ func TestAbandonedOpenStopsItsTakeover(t *testing.T) {
 		time.AfterFunc(100*time.Millisecond, cancel)
 		return ctx, cancel
 	})
-	owner.executeStatements("COMMIT")
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error { return checkOpenHasEnded("cancellation") })
-	_, err := owner.ExecContext(t.Context(), insertItem)
-	knownbug.ExpectFailure(t, "an open with share=host takes the database after the cancellation of its context", err)
+	owner.executeStatements("COMMIT", insertItem)
 }

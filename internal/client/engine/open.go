@@ -104,9 +104,7 @@ func createFile(database *Database, request OpenRequest, sharedState *engineabi.
 // acquireForFile is Acquire for an xOpen.
 func (s *Session) acquireForFile(request OpenRequest, c Call) (*Database, error) {
 	if request.Parameters.Has("vfs") || !request.Creates || request.isReader() || c.Argument&engineabi.OpenAsMain != 0 {
-		ctx, cancel := request.applyDeadline(s.getContext())
-		defer cancel()
-		return Acquire(ctx, request)
+		return s.acquireCancelable(request)
 	}
 	if c.Argument&engineabi.OpenAsAttached == 0 {
 		return s.acquireNonEmpty(request)

@@ -2,13 +2,11 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -62,24 +60,6 @@ type OpenRequest struct {
 
 func (request OpenRequest) usesTakeover() bool {
 	return request.Parameters.Get(takeoverParameter) == "1"
-}
-
-// deadlineParameter passes the deadline of a context from the Go driver to the agent. It applies only to a connection's first open.
-const deadlineParameter = "_open_deadline"
-
-// FormatDeadline returns the suffix for the URI of request that ends its requests for a handover at the deadline of ctx. It may be empty.
-func (request OpenRequest) FormatDeadline(ctx context.Context) string {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && request.usesTakeover() {
-		return fmt.Sprintf("&%s=%d", deadlineParameter, deadline.UnixMilli()+1)
-	}
-	return ""
-}
-
-func (request OpenRequest) applyDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
-	if milliseconds, err := strconv.ParseInt(request.Parameters.Get(deadlineParameter), 10, 64); err == nil {
-		return context.WithDeadline(ctx, time.UnixMilli(milliseconds))
-	}
-	return ctx, func() {}
 }
 
 func (request OpenRequest) allowsReacquisition() bool {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
@@ -27,6 +28,8 @@ type Session struct {
 	files handleTable[file]
 	// spillFiles holds the parts of journals and temporary files that the glue does not keep in memory.
 	spillFiles handleTable[spillfile.File]
+	// cancelableOpens maps the openIDParameter of each running open to its context.CancelFunc.
+	cancelableOpens sync.Map
 	// worker is nil if that process is this one.
 	worker *Worker
 }
@@ -128,6 +131,8 @@ func convertError(f *file, defaultCode int, err error) Reply {
 	switch failedOpen, isOpenError := errors.AsType[openError](err); {
 	case isOpenError && errors.Is(failedOpen.error, errRoleUnknown), errors.Is(err, errUnknownHandle), errors.Is(err, errReopenNeeded):
 		return Reply{Code: engineabi.SQLiteNotFound}
+	case isOpenError && errors.Is(failedOpen.error, errCancellationServed):
+		return Reply{Code: engineabi.SQLiteCantOpen}
 	case isOpenError:
 		return Reply{GetOpenResultCode(failedOpen.error), failedOpen.error}
 	case errors.Is(err, errBusy):
