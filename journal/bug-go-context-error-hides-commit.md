@@ -21,6 +21,19 @@ An attempt returned the rows. Of 3,000 inserts whose context ended in the commit
 
 A commit in `Rows.Close` does not help. That goroutine closes the rows too, and the driver cannot tell whether `Scan` has copied the row by then. If it has, `Row.Scan` succeeds whatever the close returns.
 
+## No fix exists for Scan
+
+The driver can commit at three times, and a context can end directly after each. This follows from `Rows.awaitDone`, `Rows.Err` and `Row.Scan` in database/sql of Go 1.26.
+
+| Commit | Result of `Scan` |
+|---|---|
+| In the query | The context's error, without another call of the driver |
+| In the driver's `Next` | `Rows.Err` prefers the context's error to the driver's, and `Rows.Scan` returns it once the rows are closed. It would then also follow a context that ends during the commit |
+| In the driver's `Close` | Success without a commit, if the goroutine closes the rows after the copy and the commit fails |
+
+database/sql watches the caller's own context, which a driver cannot replace. Refusing such a query would fail every `INSERT ... RETURNING` under the context of an HTTP request.
+`TestKnownBugScanReturnsContextErrorAfterCommit` shows the first row.
+
 ## Cost
 
 Under a context that can end, `ExecContext` prepares the statements of a batch itself, without the statement cache. This was not measured.
