@@ -62,6 +62,17 @@ func (t *chainTable) addRecords(name string, records []wire.TimedRecord) {
 	}
 }
 
+// addGap adds an empty chain at a record that no owner forwards. It extends no log, and starts a pass as a record after that one would.
+func (t *chainTable) addGap(name string, omitted *wire.TimedRecord) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byName == nil {
+		t.byName = map[string][]chain{}
+	}
+	mark, commitTime := archive.GetMark(omitted.Position), time.UnixMicro(omitted.Time)
+	t.byName[name] = appendChain(t.byName[name], chain{previous: mark, last: mark, firstTime: commitTime, lastTime: commitTime})
+}
+
 // mergeChains adds the consecutive records to chains, and joins them with each chain that starts or ends within them.
 func mergeChains(chains []chain, records []wire.TimedRecord) []chain {
 	previous, last := archive.GetPreviousMark(&records[0]), &records[len(records)-1]
@@ -87,11 +98,16 @@ func mergeChains(chains []chain, records []wire.TimedRecord) []chain {
 		}
 		return true
 	})
+	return appendChain(chains, merged)
+}
+
+// appendChain replaces the shortest of maxChainCount chains.
+func appendChain(chains []chain, added chain) []chain {
 	if len(chains) == maxChainCount {
 		shortest := slices.MinFunc(chains, func(a, b chain) int { return cmp.Compare(a.last.LSN-a.previous.LSN, b.last.LSN-b.previous.LSN) })
 		chains = slices.DeleteFunc(chains, func(other chain) bool { return other == shortest })
 	}
-	return append(chains, merged)
+	return append(chains, added)
 }
 
 // findChain returns the chain that leads furthest from start. Without one, the result ends at start.

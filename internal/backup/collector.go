@@ -128,7 +128,7 @@ func (c *collector) validateRequest(peer *transport.Peer, request *wire.ForwardR
 		if err := c.archive.CheckTimeline(history, log.TimelineID); err != nil {
 			return 0, fmt.Errorf("%w: database %q: %w", wire.StatusInvalid, log.Name, err)
 		}
-		if log.IsDeletion() {
+		if log.IsReport() {
 			continue
 		}
 		for index := range log.Records {
@@ -154,13 +154,15 @@ func (c *collector) addRecords(peer *transport.Peer, request *wire.ForwardRecord
 	}
 	convertTimes(request, now, removeClockSteps(now, c.startTime))
 	logs := slices.DeleteFunc(slices.Clone(request.Logs), func(log wire.ForwardedLog) bool {
-		if log.IsDeletion() {
+		if log.IsGap {
+			c.chains.addGap(log.Name, &log.Records[0])
+		} else if log.IsDeletion() {
 			select {
 			case c.deletions <- target{series: c.archive.GetSeries(log.Name), deletionTime: time.UnixMicro(log.Records[0].Time)}:
 			default:
 			}
 		}
-		return log.IsDeletion()
+		return log.IsReport()
 	})
 	if len(logs) == 0 {
 		return nil

@@ -138,7 +138,7 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 	return sortByUrgency(dueEntries)
 }
 
-// listEntriesWithGaps returns the entries that are due without a listing, because records have arrived that do not follow their log.
+// listEntriesWithGaps returns the entries that are due without a listing, because an owner has reported a gap, or has sent records that do not follow their log.
 func (s *schedule) listEntriesWithGaps() (dueEntries []*scheduleEntry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

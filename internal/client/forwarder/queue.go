@@ -45,21 +45,25 @@ func (f *Forwarder) NewQueue(name string) *Queue {
 	return &Queue{forwarder: f, name: name, drained: make(chan struct{}, 1)}
 }
 
-// AddRecord copies a committed record, or drops it. It never waits for a service. isLate is wire.TimedRecord.IsLate.
+// AddRecord copies a committed record, reports it as a gap, or drops it. It never waits for a service. isLate is wire.TimedRecord.IsLate.
 func (q *Queue) AddRecord(record *wire.Record, isLate bool) {
-	if q.forwarder.isEnabled() && record.IsSelfContained() {
-		q.appendRecord(record, isLate)
+	switch {
+	case !q.forwarder.isEnabled():
+	case record.IsSelfContained():
+		q.appendRecord(record, isLate, false)
+	case wire.GetRecordKind(record.Payload) == wire.RecordChunkIndex:
+		q.appendRecord(&wire.Record{Position: record.Position}, isLate, true)
 	}
 }
 
 // AddDeletion reports that of a snapshot. The queue must get no record.
 func (q *Queue) AddDeletion() {
 	if q.forwarder.isEnabled() {
-		q.appendRecord(&wire.Record{}, false)
+		q.appendRecord(&wire.Record{}, false, false)
 	}
 }
 
-func (q *Queue) appendRecord(record *wire.Record, isLate bool) {
+func (q *Queue) appendRecord(record *wire.Record, isLate, isGap bool) {
 	f := q.forwarder
 	timed := wire.TimedRecord{Record: *record, Time: f.client.Clock().Microseconds(), IsLate: isLate}
 	size := timed.EstimateSize()
@@ -75,9 +79,9 @@ func (q *Queue) appendRecord(record *wire.Record, isLate bool) {
 	if len(q.batches) == 0 {
 		f.addReadyQueue(q)
 	}
-	if len(q.batches) == 0 || q.batches[len(q.batches)-1].size+size > maxRequestSize {
+	if len(q.batches) == 0 || isGap || q.batches[len(q.batches)-1].IsGap || q.batches[len(q.batches)-1].size+size > maxRequestSize {
 		timelineID := f.client.GetView().Tracker.GetHistory().GetPosition().TimelineID
-		q.batches = append(q.batches, batch{wire.ForwardedLog{Name: q.name, TimelineID: timelineID, Records: make([]wire.TimedRecord, 0, q.lastRecordCount+1)}, q, 0})
+		q.batches = append(q.batches, batch{wire.ForwardedLog{Name: q.name, TimelineID: timelineID, Records: make([]wire.TimedRecord, 0, q.lastRecordCount+1), IsGap: isGap}, q, 0})
 		q.unsentCount.Add(1)
 	}
 	last := &q.batches[len(q.batches)-1]

@@ -68,7 +68,7 @@ func (f *Forwarder) sendLateCopies() {
 		if !isPending {
 			continue
 		}
-		logs := slices.DeleteFunc(slices.Clone(value.([]wire.ForwardedLog)), func(log wire.ForwardedLog) bool { return log.IsDeletion() })
+		logs := slices.DeleteFunc(slices.Clone(value.([]wire.ForwardedLog)), wire.ForwardedLog.IsReport)
 		for logIndex := range logs {
 			log := &logs[logIndex]
 			log.Records = slices.Clone(log.Records)

@@ -103,20 +103,27 @@ func (r *Record) IsSelfContained() bool {
 	return r.Exists && (kind == RecordDeltas || kind == RecordEmpty)
 }
 
-// ForwardedLog has records of one database, for which IsSelfContained holds, or else reports the deletion of a snapshot.
+// ForwardedLog has records of one database, for which IsSelfContained holds, or else reports a gap or the deletion of a snapshot.
 type ForwardedLog struct {
 	Name string
 	// TimelineID is that of the owner's history at the first record.
 	TimelineID uint64
 	Records    []TimedRecord
+	// IsGap says that Records has only the position and the time of one commit in chunks, which the service must copy with a block pass.
+	IsGap bool
 }
 
 // CodeFields implements codec.Value.
 func (l *ForwardedLog) CodeFields(c *codec.Codec) {
 	codec.CodeString(c, &l.Name)
 	codec.CodeFixed64(c, &l.TimelineID)
-	codec.CodeValues(c, &l.Records)
+	if codec.CodeValues(c, &l.Records); c.HasVersion(version5) {
+		codec.CodeBool(c, &l.IsGap)
+	}
 }
+
+// IsReport reports whether l has no record that a service stores.
+func (l ForwardedLog) IsReport() bool { return l.IsGap || l.IsDeletion() }
 
 // IsDeletion reports whether l says that its snapshot has been deleted by the time of its only record.
 func (l ForwardedLog) IsDeletion() bool {
@@ -155,7 +162,7 @@ func (r *ForwardRecords) CodeFields(c *codec.Codec) {
 		codec.CodeValues(c, &r.Logs)
 	default:
 		// A service of release 0.3.0 would refuse the whole request.
-		codec.CodeValues(c, new(slices.DeleteFunc(slices.Clone(r.Logs), ForwardedLog.IsDeletion)))
+		codec.CodeValues(c, new(slices.DeleteFunc(slices.Clone(r.Logs), ForwardedLog.IsReport)))
 	}
 }
 
