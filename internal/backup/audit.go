@@ -32,7 +32,7 @@ const (
 type claim struct {
 	entry *scheduleEntry
 	name  string
-	mark  archive.Mark
+	log   archive.StoredLog
 	// passTime is that of entry. A later pass voids the claim.
 	passTime time.Time
 }
@@ -44,10 +44,10 @@ func (c claim) checkAudit(audit archive.Audit) error {
 		return nil // Another process has recorded the deletion.
 	case audit.Damage != nil:
 		return audit.Damage
-	case audit.DeletionTime.IsZero() && (audit.Mark == c.mark || audit.Mark.LSN > c.mark.LSN):
+	case audit.DeletionTime.IsZero() && (audit.Mark == c.log.Last || audit.Mark.LSN > c.log.Last.LSN):
 		return nil
 	}
-	return fmt.Errorf("a restore would end at LSN %d, expected at least %d", audit.Mark.LSN, c.mark.LSN)
+	return fmt.Errorf("a restore would end at LSN %d, expected at least %d", audit.Mark.LSN, c.log.Last.LSN)
 }
 
 // listAuditedEntries returns the entries that are due for an audit.
@@ -68,7 +68,9 @@ func (s *schedule) listClaims(entries []*scheduleEntry) (claims []claim) {
 	defer s.mutex.Unlock()
 	for _, entry := range entries {
 		if entry.hasSucceeded && !entry.isRunning && entry.passPosition.Exists && entry.name != "" {
-			claims = append(claims, claim{entry, entry.name, s.findLog(entry).last, entry.passTime})
+			log := s.findLog(entry)
+			stored := archive.StoredLog{Start: archive.GetMark(entry.passPosition), Last: log.last, LastTime: log.lastTime}
+			claims = append(claims, claim{entry, entry.name, stored, entry.passTime})
 		}
 	}
 	return claims
@@ -79,7 +81,7 @@ func (s *schedule) finishAudit(audited claim, audit archive.Audit, readsContent 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entry, err := audited.entry, audited.checkAudit(audit)
-	if readsContent && err == nil {
+	if entry.auditedLog = audited.log; readsContent && err == nil {
 		entry.contentAuditTime = time.Now()
 	}
 	// A later increment does not replace a damaged layer.

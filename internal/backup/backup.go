@@ -56,6 +56,8 @@ type target struct {
 	logStartTime, deletionTime time.Time
 	// needsBase says that the newest point is damaged.
 	needsBase bool
+	// storedLog is what the service knows to have been in the bucket.
+	storedLog archive.StoredLog
 	// logs is shared by the targets of one listing.
 	logs *archive.LogReader
 }
@@ -200,6 +202,7 @@ func (c *Copier) attemptPass(ctx context.Context, copied target, result *PassRes
 	if err != nil {
 		return err
 	}
+	writer.ExtendLogEnd(copied.storedLog)
 	// The listed position can be older than tip, so only the scan confirms a loss.
 	writer.LogStartTime, writer.LossTime = copied.logStartTime, tip.FindLossTime(copied.position, copied.history)
 	if hasState && writer.IsCurrent(copied.position, copied.history) && !forcesBase {

@@ -77,6 +77,8 @@ type scheduleEntry struct {
 	hasDamagedPoint  bool
 	// contentAuditTime is the start of the latest audit that has read the content.
 	contentAuditTime time.Time
+	// auditedLog is that of the latest audited claim, whose uploads had all succeeded.
+	auditedLog archive.StoredLog
 }
 
 // compareLog advances currentTime. log follows the latest pass, and has had forwardTimeout to get the records of the listing.
@@ -211,6 +213,7 @@ func (s *schedule) startPass(entry *scheduleEntry) target {
 	defer s.mutex.Unlock()
 	entry.isRunning, entry.passTime, entry.passLogStartTime, entry.passListedPosition = true, time.Now(), entry.logStartTime, entry.position
 	copied := entry.target
+	copied.storedLog = entry.auditedLog
 	if copied.needsBase = entry.hasDamagedPoint; entry.auditFailureTime.After(copied.logStartTime) {
 		copied.logStartTime = entry.auditFailureTime
 	}

@@ -20,6 +20,21 @@ type logEnd struct {
 	time int64
 }
 
+// StoredLog says that the bucket has had a record at each LSN after Start and up to Last. The zero value says nothing.
+type StoredLog struct {
+	Start, Last Mark
+	// LastTime is that of the record at Last.
+	LastTime time.Time
+}
+
+// ExtendLogEnd follows FindTip. If the bucket has lost the end of stored, the next point is then the evidence of that loss.
+func (w *Writer) ExtendLogEnd(stored StoredLog) {
+	// Records from before the scan of Newest can belong to a lost history, which a prune deletes.
+	if w.logEnd.lsn != 0 && w.logEnd.lsn < stored.Last.LSN && GetMark(w.Newest.Position) == stored.Start && stored.LastTime.After(w.Newest.GetScanTime()) {
+		w.logEnd = logEnd{stored.Last.LSN, stored.LastTime.UnixMicro()}
+	}
+}
+
 // getLogEnd returns that of m, if successor has it. successor may be nil.
 func (m *Manifest) getLogEnd(successor *Manifest) logEnd {
 	if successor == nil || successor.predecessorID == 0 || successor.predecessorID != m.getID(m.sequence) {

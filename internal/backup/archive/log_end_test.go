@@ -134,3 +134,43 @@ func TestListingThatMissesAConcurrentBundleShowsNoDamage(t *testing.T) {
 		require.NoError(f, errors.Join(err, audit.Damage))
 	})
 }
+
+func TestNextPointStoresTheLogEndThatItsServiceKnows(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		isLost, isDamage bool
+		changeStoredLog  func(*StoredLog)
+	}{
+		"intact":          {false, false, func(*StoredLog) {}},
+		"lost":            {true, true, func(*StoredLog) {}},
+		"other point":     {true, false, func(stored *StoredLog) { stored.Start.Checksum++ }},
+		"before the scan": {true, false, func(stored *StoredLog) { stored.LastTime = stored.LastTime.Add(-time.Hour) }},
+	} {
+		runLogTest(t, nil, func(f *logFixture) {
+			stored := StoredLog{Start: GetMark(f.database.position)}
+			// The pass can use a listing that precedes the upload.
+			logs := f.series.NewLogReader()
+			_, err := logs.getBundles(f.Context(), nil)
+			require.NoError(f, err)
+			f.storeBundle(f.commitRecords(2))
+			stored.Last, stored.LastTime = GetMark(f.database.position), time.Now()
+			commitTime := time.Now().Unix()
+			if c.changeStoredLog(&stored); c.isLost {
+				f.loseLogObject(f.listLogKeys(logDirectory)[0])
+			}
+			f.commitRecords(1)
+			writer := f.openWriter()
+			_, err = writer.FindTip(f.Context(), logs)
+			require.NoError(f, err)
+			writer.ExtendLogEnd(stored)
+			_, err = writer.AddState(f.Context(), testName, f.database, false)
+			require.NoError(f, err)
+
+			_, err = f.tryRestore(f.series, commitTime)
+			require.Equal(f, c.isDamage, err != nil, "%s: %v", name, err)
+			verification, err := f.series.Verify(f.Context())
+			require.NoError(f, err)
+			require.Equal(f, c.isDamage, len(verification.Problems) > 0, name)
+		})
+	}
+}
