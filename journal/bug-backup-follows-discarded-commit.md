@@ -21,4 +21,14 @@ A prune now looks for a fork between each two points that it passes. That costs 
 ## What remains
 
 If no service receives the kept record, the log ends at the discarded commit and the cluster is at a higher LSN of the same timeline. An ordinary gap looks the same, so there is no notice, and the commit expires with the retention.
-A fix needs `db resolve` to leave evidence in the cluster, which was not tried. `TestKnownBugResolutionWithoutAServiceHidesTheDiscardedCommit` shows it.
+A fix needs `db resolve` to leave evidence in the cluster.
+
+One attempt made it first store each rival as a snapshot, which the backup then keeps like any other:
+
+- A new snapshot opens its database to fence a dead deleter. That open settled the conflict while the rival was selected, and `db resolve` then failed with `has no conflicting commits`.
+- Without that open it worked on five healthy nodes. But `db resolve` failed in 3 of 7 simulated scenarios that pass without it: beside an unreadable rival, and twice because the snapshot's checkpoint reached no node after a drain.
+
+The database is unavailable until `db resolve` succeeds, so the attempt was dropped. A snapshot that may fail would leave the bug, and the rows that the operator has discarded would stay in the cluster.
+A jump of the epoch as the evidence was rejected on paper: a purge passes it to the group's epoch floor, which the backup takes as the proof of other deletions. A field in the checkpoint changes the nodes' format, and was not tried.
+
+`TestKnownBugResolutionWithoutAServiceHidesTheDiscardedCommit` shows it.

@@ -10,6 +10,13 @@ The tester also suspected the creation time itself, which is from the clock of t
 `create` has no such listing, and neither has a service that has just started. For them a creator's clock that is behind antedates a snapshot, at most to its label's previous point, and a revived snapshot without an earlier point counts from its creation.
 Ignoring the creation time there would again omit snapshots from a restore to the listed time of their database.
 
+## No fix within the backup
+
+Create a snapshot, take snapshots of the disks, restore those later, and then run the first `create`. Whether the snapshot was deleted before that restore changes neither the cluster nor the bucket, but decides whether a restore to a time in between must include it.
+Likewise, a creator whose clock is an hour behind stores the same bytes as a right one an hour earlier. So each rule errs in one of the two cases, and an additional snapshot does less harm than a missing one.
+
+The creator could take the time from the nodes. If those were ahead, a restore would then silently omit the snapshot until its first point. That was reasoned, not built.
+
 **Cost.** None.
 
 **Tests.** `TestRevivedSnapshotReplacesNoEarlierState` and `TestClockOfItsCreatorAntedatesNoSnapshotBesideAService`. `TestKnownBugRevivedSnapshotWithoutAPointCountsFromItsCreation` shows the rest.
