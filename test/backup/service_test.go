@@ -36,10 +36,7 @@ type service struct {
 func (s *site) startService(flags ...string) service {
 	host, _, err := net.SplitHostPort(s.GetNode(0).LoadNodeConfig().ListenAddress)
 	require.NoError(s.t, err)
-	listener, err := net.Listen("tcp", host+":0")
-	require.NoError(s.t, err)
-	require.NoError(s.t, listener.Close())
-	address := listener.Addr().String()
+	address := harness.ChooseListenAddress()
 	command := s.NewCommand(harness.BuildPicket(s.t), s.listArguments("run", append(flags, "--metrics-address", address, "--listen-address", host+":0")...)...)
 	var output bytes.Buffer
 	command.Env, command.Stderr = append(command.Env, s.variables...), &output

@@ -1,7 +1,9 @@
 package harness
 
 import (
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"regexp"
@@ -14,6 +16,13 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
+
+// ChooseListenAddress returns a loopback address for a server that cannot report a port of its own choice. The host is
+// random, and the port is below the ephemeral range, so no bind to port 0 can take it before that server listens.
+func ChooseListenAddress() string {
+	const port = 17399
+	return fmt.Sprintf("127.%d.%d.%d:%d", 1+rand.N(254), rand.N(256), 1+rand.N(254), port)
+}
 
 // LoadClientConfig returns the content of ClientConfigPath.
 func (c *Cluster) LoadClientConfig() *config.Client {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -34,10 +33,7 @@ func listCodeBlocks(t *testing.T, heading string) (blocks [][]string) {
 
 // startWebServer passes a free address as the last argument of command, and returns once the server listens there.
 func startWebServer(t *testing.T, command *exec.Cmd) (address string) {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.1:0", 1+rand.IntN(254), rand.IntN(256)))
-	require.NoError(t, err)
-	address = listener.Addr().String()
-	require.NoError(t, listener.Close())
+	address = harness.ChooseListenAddress()
 	command.Args, command.Stderr = append(command.Args, address), t.Output()
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGINT) }
 	require.NoError(t, command.Start())
