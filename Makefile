@@ -38,7 +38,9 @@ test-simulation:
 	$(ISOLATED_TEST) ./test/simulation
 	$(GO_TEST) $$(go list ./test/simulation/... | grep /simulation/)
 
-CLUSTER_TEST = $(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM)
+# harness.SkipTest lists each test that lacks a prerequisite in the skip log.
+CLUSTER_TEST = skip_log=$$(mktemp); trap 'cat "$$skip_log"; rm "$$skip_log"' EXIT; \
+	PICKET_TEST_SKIP_LOG="$$skip_log" $(GO_TEST) -p 1 -parallel $(CLUSTER_TEST_PARALLELISM)
 
 test-cluster:
 	$(CLUSTER_TEST) ./test/cluster/... ./test/fault/...

@@ -359,7 +359,7 @@ func TestSuperuserGivesNewFilesToTheOwnerOfTheBackup(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, objects.CreateObject(t.Context(), "picket-backup", nil))
 	if err := os.Chown(filepath.Join(directory, "picket-backup"), ownerID, ownerID); err != nil {
-		t.Skipf("only the superuser can change an owner: %v", err)
+		harness.SkipTest(t, "only the superuser can change an owner: %v", err)
 	}
 	require.NoError(t, objects.CreateObject(t.Context(), "a/b/c", nil))
 	for _, key := range []string{"a", "a/b", "a/b/c"} {

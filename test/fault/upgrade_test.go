@@ -18,7 +18,7 @@ func buildPreviousRelease(t *testing.T) string {
 	directory, rootDirectory := t.TempDir(), harness.GetRootDirectory()
 	archivePath := filepath.Join(directory, "source.tar")
 	if output, err := harness.NewCommand(t, "git", "-C", rootDirectory, "archive", "--output", archivePath, previousReleaseCommit).CombinedOutput(); err != nil {
-		t.Skipf("the test needs a clone with commit %s: %v: %s", previousReleaseCommit, err, output)
+		harness.SkipTest(t, "the test needs a clone with commit %s: %v: %s", previousReleaseCommit, err, output)
 	}
 	runCommand(t, "tar", "--extract", "--file", archivePath, "--directory", directory)
 	runCommand(t, "make", "--directory", directory, "--jobs=2", "build", "BUILD_FLAGS=-buildvcs=false")

@@ -12,12 +12,16 @@
 package harness
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // DefaultTimeout bounds a wait for which the product promises no time limit.
@@ -37,13 +41,29 @@ func WaitUntil(t testing.TB, timeout time.Duration, condition func() error) {
 	}
 }
 
-// SkipUnlessCI skips a test whose prerequisite is missing. With CI=true it fails the test.
+// skipLogVariable names the file that the Makefile prints after the tests, because go test shows a skip only with -v.
+const skipLogVariable = "PICKET_TEST_SKIP_LOG"
+
+// SkipTest skips a test whose prerequisite is missing, and appends its name and the cause to the file of skipLogVariable.
+func SkipTest(t testing.TB, format string, arguments ...any) {
+	t.Helper()
+	cause := strings.TrimSpace(fmt.Sprintf(format, arguments...))
+	if path := os.Getenv(skipLogVariable); path != "" {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+		require.NoError(t, err)
+		_, err = fmt.Fprintf(file, "SKIP %s: %s\n", t.Name(), cause)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	t.Skip(cause)
+}
+
+// SkipUnlessCI is SkipTest, except that it fails the test with CI=true.
 func SkipUnlessCI(t testing.TB, format string, arguments ...any) {
 	t.Helper()
 	if os.Getenv("CI") == "true" {
 		t.Fatalf(format, arguments...)
 	}
-	t.Skipf(format, arguments...)
+	SkipTest(t, format, arguments...)
 }
 
 // RequireTool returns the path of an executable, or calls SkipUnlessCI.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -44,6 +45,17 @@ func TestClusterEndsWithKilledTestBinary(t *testing.T) {
 			t.Errorf("process %d is running: %q", processID, commandLine)
 		}
 	}
+}
+
+func TestSkipLogHasEachTestAndCause(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "skips")
+	t.Setenv(skipLogVariable, path)
+	t.Setenv("CI", "")
+	t.Run("device", func(t *testing.T) { SkipTest(t, "the test needs %s", "a device\n") })
+	t.Run("tool", func(t *testing.T) { SkipUnlessCI(t, "the test needs %s", "a tool") })
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("SKIP %[1]s/device: the test needs a device\nSKIP %[1]s/tool: the test needs a tool\n", t.Name()), string(content))
 }
 
 func TestProxyHoldsAndDelaysBytes(t *testing.T) {

@@ -42,11 +42,11 @@ func Mount(t testing.TB, mountPath string, size int64) *Disk {
 	d := &Disk{t: t, fusePath: t.TempDir(), mountPath: mountPath, image: image, size: size}
 	options := fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true}
 	if _, err := fs.Mount(d.fusePath, &d.fuseRoot, &fs.Options{MountOptions: options}); err != nil {
-		t.Skipf("the test needs the permission to mount a FUSE file system: %v", err)
+		harness.SkipTest(t, "the test needs the permission to mount a FUSE file system: %v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(d.fusePath, syscall.MNT_DETACH)) })
 	if err := d.mountFileSystem(); err != nil {
-		t.Skipf("the test needs a loop device: %v", err)
+		harness.SkipTest(t, "the test needs a loop device: %v", err)
 	}
 	t.Cleanup(func() {
 		CutPower([]*Disk{d}, func() {})
