@@ -1,140 +1,101 @@
 package sqlite_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
-// The last sleep of SQLite's busy handler lasts from 228 to 328 ms. No event marks it, so a scheduler that misses it
-// makes a round pass without a check of the early grant.
 const (
-	lastSleepEnd      = 328 * time.Millisecond
-	earlyGrantTime    = 260 * time.Millisecond
-	timeoutRoundCount = 3
+	// maxBusyDelay is the longest sleep of SQLite's busy handler.
+	maxBusyDelay = 100 * time.Millisecond
+	// extendedBusyDelay replaces a sleep that a grant is expected to end, so that no scheduling delay resembles a full sleep.
+	extendedBusyDelay = time.Minute
+
+	createTemporaryCopy = "CREATE TEMP TABLE copy(id)"
+	// downgradeToReservedLock admits readers, and keeps refusing the write lock.
+	downgradeToReservedLock = "ROLLBACK; BEGIN IMMEDIATE"
 )
 
-// startBusyCall returns a function that waits for statement, and whose error reports an early SQLITE_BUSY.
-func startBusyCall(t *testing.T, waiter executor, statement string) (waitForResult func() (isBusy bool, violation error)) {
-	t.Helper()
-	var duration time.Duration
-	call := executor(func(statements ...string) (string, error) {
-		defer func(startTime time.Time) { duration = time.Since(startTime) }(time.Now())
-		return waiter(statements...)
-	}).startCall(statement)
-	return func() (bool, error) {
-		_, err := call.waitForResult()
-		if err == nil {
-			return false, nil
-		}
-		require.Equal(t, sqlclient.CodeBusy, sqlclient.GetCode(err), err)
-		if duration < lastSleepEnd {
-			return true, fmt.Errorf("SQLITE_BUSY after %v, with a busy_timeout of %v", duration, lastSleepEnd)
-		}
-		return true, nil
-	}
+// lockWait has the arguments of last_sleep.c.
+type lockWait struct {
+	lastSleepDuration                     time.Duration
+	waiterSetup, readerSetup, writerSetup string
+	statement, beforeSleep, afterSleep    string
 }
 
-func openBusyConnections(t *testing.T) (connections [3]executor) {
+// runStatement requires expectedCode, and returns an error if it precedes the end of the last sleep.
+func (w lockWait) runStatement(t *testing.T, expectedCode int) (earlyResult error) {
 	t.Helper()
-	configPath := startCluster(t).ClientConfigPath
-	for index := range connections {
-		connections[index] = newDriverExecutor(t, configPath, "orders")
+	output := runCommand(t, startCluster(t).NewCommand(compileC(t, getSourcePath("test/sqlite/testdata/last_sleep.c")), harness.BuildExtension(t),
+		fmt.Sprint(w.lastSleepDuration.Milliseconds()), "PRAGMA journal_mode=DELETE;"+createItems+";"+w.waiterSetup, w.readerSetup, w.writerSetup,
+		w.statement, w.beforeSleep, w.afterSleep))
+	var code int
+	var microseconds int64
+	_, err := fmt.Sscan(output, &code, &microseconds)
+	require.NoError(t, err, output)
+	require.Equal(t, expectedCode, code)
+	if duration := time.Duration(microseconds) * time.Microsecond; duration < w.lastSleepDuration {
+		return fmt.Errorf("result code %d after %v of a last sleep of %v", code, duration, w.lastSleepDuration)
 	}
-	connections[0].expectOutput(t, "", "PRAGMA journal_mode=DELETE", createItems)
-	for _, connection := range connections {
-		connection.expectOutput(t, "0", fmt.Sprint("PRAGMA busy_timeout=", lastSleepEnd.Milliseconds()), countItems)
-	}
-	return connections
+	return nil
 }
 
+// The waiter is granted the write lock in its last sleep, and is then refused the exclusive lock.
 func TestWriterWaitsForReaderUntilTimeout(t *testing.T) {
 	t.Parallel()
-	connections := openBusyConnections(t)
-	waiter, writer, reader := connections[0], connections[1], connections[2]
-	reader.expectOutput(t, "0", "BEGIN", countItems)
-	for range timeoutRoundCount {
-		writer.expectOutput(t, "", "BEGIN IMMEDIATE")
-		waitForResult := startBusyCall(t, waiter, "INSERT INTO item DEFAULT VALUES")
-		time.Sleep(earlyGrantTime)
-		writer.expectOutput(t, "", "ROLLBACK")
-		isBusy, violation := waitForResult()
-		require.True(t, isBusy)
-		require.NoError(t, violation)
-	}
+	require.NoError(t, lockWait{
+		lastSleepDuration: maxBusyDelay, readerSetup: "BEGIN;" + countItems, writerSetup: "BEGIN IMMEDIATE",
+		statement: "INSERT INTO item DEFAULT VALUES", beforeSleep: "ROLLBACK",
+	}.runStatement(t, sqlclient.CodeBusy))
 }
 
-// The statement writes, but only reads the database. It must not wait for the write lock, which a second writer keeps.
-// A grant lasts 10 ms, so a late thread can miss it in a round.
-func TestCopyToTemporaryTableWaitsOnlyForTheSharedLock(t *testing.T) {
-	t.Parallel()
-	const maxRoundCount = 10
-	connections := openBusyConnections(t)
-	firstWriter, secondWriter, reader := connections[0], connections[1], connections[2]
-	reader.expectOutput(t, "", "PRAGMA busy_timeout=1000", "CREATE TEMP TABLE copy(id)")
-	secondWriter.expectOutput(t, "60000", "PRAGMA busy_timeout=60000")
-	for range maxRoundCount {
-		firstWriter.expectOutput(t, "", "BEGIN EXCLUSIVE")
-		begin := secondWriter.startCall("BEGIN EXCLUSIVE")
-		time.Sleep(earlyGrantTime) // The queue reports no arrival.
-		insert := reader.startCall("INSERT INTO copy SELECT rowid FROM item")
-		time.Sleep(earlyGrantTime)
-		firstWriter.expectOutput(t, "", "ROLLBACK")
-		_, err := insert.waitForResult()
-		executor(begin.waitForResult).expectOutput(t, "")
-		secondWriter.expectOutput(t, "", "ROLLBACK")
-		if err == nil {
-			return
-		}
-	}
-	t.Fatalf("the statement has failed in all %d rounds", maxRoundCount)
-}
-
-// competeForWriteLock refuses two waiters the shared lock until their last sleep. Only one can then have the write lock.
-func competeForWriteLock(t *testing.T, connections [3]executor) (violation error) {
-	t.Helper()
-	writer, waiters := connections[0], connections[1:]
-	writer.expectOutput(t, "", "BEGIN EXCLUSIVE")
-	results := []func() (bool, error){startBusyCall(t, waiters[0], "BEGIN IMMEDIATE"), startBusyCall(t, waiters[1], "BEGIN IMMEDIATE")}
-	time.Sleep(earlyGrantTime)
-	writer.expectOutput(t, "", "ROLLBACK")
-	var owners []executor
-	for index, waitForResult := range results {
-		isBusy, err := waitForResult()
-		if violation = errors.Join(violation, err); !isBusy {
-			owners = append(owners, waiters[index])
-		}
-	}
-	require.LessOrEqual(t, len(owners), 1)
-	for _, owner := range owners {
-		owner.expectOutput(t, "", "ROLLBACK")
-	}
-	return violation
-}
-
+// The shared lock becomes available in the last sleep, and the write lock does not.
 func TestWriterWaitsForSecondWriterUntilTimeout(t *testing.T) {
 	t.Parallel()
-	connections := openBusyConnections(t)
-	for range timeoutRoundCount {
-		require.NoError(t, competeForWriteLock(t, connections))
-	}
+	require.NoError(t, lockWait{
+		lastSleepDuration: maxBusyDelay, writerSetup: "BEGIN EXCLUSIVE", statement: "BEGIN IMMEDIATE", beforeSleep: downgradeToReservedLock,
+	}.runStatement(t, sqlclient.CodeBusy))
+}
+
+func TestWriterIsGrantedTheWriteLockInItsLastSleep(t *testing.T) {
+	t.Parallel()
+	require.Error(t, lockWait{
+		lastSleepDuration: extendedBusyDelay, writerSetup: "BEGIN EXCLUSIVE", statement: "BEGIN IMMEDIATE", beforeSleep: "ROLLBACK",
+	}.runStatement(t, 0), "no grant has ended the sleep")
+}
+
+// The statement writes, but only reads the database. It must not wait for the write lock, which the writer keeps.
+func TestCopyToTemporaryTableWaitsOnlyForTheSharedLock(t *testing.T) {
+	t.Parallel()
+	require.Error(t, lockWait{
+		lastSleepDuration: extendedBusyDelay, waiterSetup: createTemporaryCopy, writerSetup: "BEGIN EXCLUSIVE",
+		statement: "INSERT INTO copy SELECT rowid FROM item", beforeSleep: downgradeToReservedLock,
+	}.runStatement(t, 0), "no grant has ended the sleep")
 }
 
 func TestKnownBugBusyErrorPrecedesTimeoutBesideTemporaryTable(t *testing.T) {
 	t.Parallel()
-	connections := openBusyConnections(t)
-	for _, connection := range connections {
-		connection.expectOutput(t, "", "CREATE TEMP TABLE copy(id)")
+	for name, waiterSetup := range map[string]string{"temporary": createTemporaryCopy, "attached": "ATTACH ':memory:' AS other"} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.ExpectFailure(t, "SQLITE_BUSY comes before busy_timeout ends beside another database", lockWait{
+				lastSleepDuration: extendedBusyDelay, waiterSetup: waiterSetup, writerSetup: "BEGIN EXCLUSIVE",
+				statement: "BEGIN IMMEDIATE", beforeSleep: downgradeToReservedLock,
+			}.runStatement(t, sqlclient.CodeBusy))
+		})
 	}
-	var violation error
-	for round := 0; round < 100 && violation == nil; round++ {
-		violation = competeForWriteLock(t, connections)
-	}
-	knownbug.ExpectFailure(t, "SQLITE_BUSY comes before busy_timeout ends beside another database", violation)
+}
+
+// The waiter's thread does not run until its grant has expired and the writer has taken the write lock again.
+func TestKnownBugBusyErrorPrecedesTimeoutAfterExpiredGrant(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "SQLITE_BUSY comes before busy_timeout ends if the grant of the last sleep expires", lockWait{
+		lastSleepDuration: extendedBusyDelay, writerSetup: "BEGIN IMMEDIATE", statement: "BEGIN IMMEDIATE", beforeSleep: "ROLLBACK", afterSleep: "BEGIN IMMEDIATE",
+	}.runStatement(t, sqlclient.CodeBusy))
 }
