@@ -9,11 +9,13 @@ The rule is now that a granted statement is refused no lock before the counted t
 - A write that is refused its shared lock queues for the write lock, so one grant gives it both. Before, all such writers were woken together, and all but one were refused again.
 - After a sleep for the write lock, a refused exclusive lock waits once for the unused time, within the same call.
 
-`TestWriterWaitsForSecondWriterUntilTimeout` and `TestWriterWaitsForReaderUntilTimeout` failed after 260 ms without the fix.
+`TestWriterWaitsForSecondWriterUntilTimeout` and `TestWriterWaitsForReaderUntilTimeout` fail without the fix. They wrap the VFS's `xSleep`, and change the locks within the last sleep.
 
 ## What remains
 
 The VFS cannot tell which of a connection's databases a statement writes. So the first rule applies only without an attached or temporary database. `TestKnownBugBusyErrorPrecedesTimeoutBesideTemporaryTable` shows the rest.
+
+A grant also ends after 10 ms. If the thread has not run by then, another connection can take the lock, and after the last sleep the statement fails early (`TestKnownBugBusyErrorPrecedesTimeoutAfterExpiredGrant`).
 
 ## Failed attempts
 

@@ -17,7 +17,7 @@ Neither was measured.
 ## What remains
 
 A lost write still goes unnoticed if it has a chosen change and an ordinary one, and a later commit overwrites the ordinary one before any read or scrub. The block then has the later commit's checksum.
-The fold also writes in place on a full disk. `TestKnownBugLaterDeltaHidesLostWriteOfChosenRows` shows the first case. Both need a disk that has acknowledged a flush falsely, which is outside the fault model.
+The fold also writes in place on a full disk. `TestKnownBugLaterDeltaHidesLostWriteOfChosenRows` and `TestKnownBugFullDiskHidesLostWriteOfChosenRows` show the two cases. Both need a disk that has acknowledged a flush falsely, which is outside the fault model.
 
 These designs were examined, and not built:
 

@@ -39,7 +39,7 @@ A record grows by about 32 bytes, also in the backup. A commit copies one block 
 
 ## What remains
 
-A snapshot from the middle of a `COMMIT`, after its nonce, makes both copies report that one commit. A deletion has no blocks, so both copies can report the same one.
+A snapshot from the middle of a `COMMIT`, after its nonce, makes both copies report that one commit. A deletion has no blocks, so both copies can report the same one. `TestKnownBugClonesReportOneCommitTwice` and `TestKnownBugClonesReportOneDeletionTwice` show both.
 
 No fix exists for the commit. Whatever the client checks last, a snapshot can fall between that check and the return from `COMMIT`. Both copies then return success without a further message or read.
 

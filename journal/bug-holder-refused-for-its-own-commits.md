@@ -32,7 +32,7 @@ One read of the headers from each source, for each database whose log has grown 
 ## What remains
 
 The node is still refused if the peers copy its commits, and the database then gets further commits and a checkpoint before the node has compared its disk. The same holds if they copy a later checkpoint from a second holder.
-No record then links the logs. `TestKnownBugReturningNodeIsRefusedAfterCheckpointOfItsCommits` shows the first case.
+No record then links the logs. `TestKnownBugReturningNodeIsRefusedAfterCheckpointOfItsCommits` and `TestKnownBugReturningNodeIsRefusedAfterLaterCheckpointOfSecondHolder` show the two cases.
 
 Accepting the node if some member has once copied its last record was considered and rejected. Three other members can continue without that record meanwhile, and the node's shards would then replace later commits.
 

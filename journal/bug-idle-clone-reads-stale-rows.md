@@ -25,6 +25,7 @@ A read sends no message, so the idle copy reads the old rows until its next rene
 No protocol without a round trip in each read transaction avoids that: until a message arrives, the copy is in the state of an owner that has no clone, which must answer.
 The hypervisor's [generation counter](bug-resumed-node-votes.md) could end the lease of a resumed copy, but the original machine gets no signal, and can be the idle one.
 The lease does not depend on the group of a moved log. A copy that reaches its home group, but no holder of the record, learns of it from the next checkpoint.
+`TestKnownBugIdleCloneReadsUntilItsRenewal` and `TestKnownBugIdleCloneWithMovedLogReadsBeyondItsRenewal` show the two cases.
 
 ## Test
 

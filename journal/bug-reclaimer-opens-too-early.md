@@ -10,7 +10,7 @@ A second defect was found by reading, and was not reproduced. After a restore of
 
 **Cost.** While such a member is down and not replaced, only an application's open frees the chunks, also on a full disk.
 
-**What remains.** The reclaimer does not wait for a node that the group has replaced, and it frees an interrupted import or delete without this check, as in release 0.3.0. Neither case after a restore has a test.
+**What remains.** The reclaimer does not wait for a node that the group has replaced, and it frees an interrupted import or delete without this check, as in release 0.3.0. `TestKnownBugReclaimerContinuesDatabaseOfAbsentNode` shows the second case after a restore, and the first has no test.
 
 **Tests.** `TestReclaimerWaitsForDisconnectedOwnerUnlessDiskIsNearlyFull` and `TestReclaimerWaitsForAbsentMember`.
 The fix moved `TestReclaimerFreesChunksOfKilledOwner` from 9% of free space to 2%. A model that had not written it checked that: 9% must now free nothing, and has its own test, but no case was near the new threshold. One at 5% now is.

@@ -22,7 +22,7 @@ None was measured. No message or format changes.
 
 ## What remains
 
-The group still waits if the new member has lost power, or has never been in the group. Nothing then tells its disk from one that has lost a vote. `TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup` shows the first case.
+The group still waits if the new member has lost power, or has never been in the group. Nothing then tells its disk from one that has lost a vote. `TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup` and `TestKnownBugNewMemberThatRestartsStopsItsGroup` show the two cases.
 
 ## Tests
 

@@ -40,7 +40,7 @@ A voter keeps a hash and a number for each database that it had at its start, an
 
 The comparison finds nothing in these cases:
 
-- The node's lost writes are only in shards, in moved logs, in databases that the snapshots lack, or in one record without a checkpoint. `TestKnownBugReturningNodeReplacesDatabaseThatSnapshotsLack` shows the third.
+- The node's lost writes are only in shards, in moved logs, in databases that the snapshots lack, or in one record without a checkpoint. `TestKnownBugReturningNodeReplacesCommitsFromItsShards`, `TestKnownBugReturningNodeWithMovedLogHidesLaterCommit`, `TestKnownBugReturningNodeReplacesDatabaseThatSnapshotsLack` and `TestKnownBugReturningNodeWithOneRecordHidesLaterCommit` show them. In the second and the last, the log is no longer a chain.
 - The other members have restarted again, and had full disks at the restore or had stored four lists before it. The node then only warns (`TestReturningHolderWarnsWithoutLogEnds`).
 - The node's catch-up takes more than 3 s, so that a peer's repair copies its shards.
 

@@ -31,7 +31,7 @@ Once the buffer is full, a fold moves the deltas of a window that it cannot read
 
 ## What remains
 
-A block that no replica can read still stops the checkpoints of its shard if it is in a run file, or if the disk is full. `TestKnownBugUnreadableRunFileStopsItsShard` shows the first case.
+A block that no replica can read still stops the checkpoints of its shard if it is in a run file, or if the disk is full. `TestKnownBugUnreadableRunFileStopsItsShard` and `TestKnownBugUnreadableBlockOnFullDiskStopsItsShard` show the two cases.
 Marking it as lost would destroy it if the failure is temporary.
 
 ## Cost

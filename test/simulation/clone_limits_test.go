@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,16 @@ import (
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
+// commitAsClone appends a successor of own to the group at offset.
+func (s *moveScenario) commitAsClone(offset uint32, own wire.GuardedRecord) {
+	record := wire.Record{Position: own.Record.Position, PreviousChecksum: own.Record.Checksum, OriginEpoch: own.Epoch}
+	record.LSN++
+	record.Checksum = record.ComputeChecksum()
+	s.sendAsClone(offset, own.Claim, func(guard wire.Guard) wire.Message {
+		return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: record}}}
+	})
+}
+
 func TestKnownBugIdleCloneReadsUntilItsRenewal(t *testing.T) {
 	runMoveScenario(t, func(s *moveScenario) {
 		appendRequest := captureRequest[wire.Append](s.scenario)
@@ -19,13 +30,25 @@ func TestKnownBugIdleCloneReadsUntilItsRenewal(t *testing.T) {
 		own := appendRequest.Load().Records[0]
 		defer s.blockMessages(selectTypes("", &wire.Renew{}))()
 
-		record := wire.Record{Position: own.Record.Position, PreviousChecksum: own.Record.Checksum, OriginEpoch: own.Epoch}
-		record.LSN++
-		record.Checksum = record.ComputeChecksum()
-		s.sendAsClone(homeOffset, own.Claim, func(guard wire.Guard) wire.Message {
-			return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: record}}}
-		})
+		s.commitAsClone(homeOffset, own)
 		knownbug.ExpectFailure(t, "the idle copy of a cloned machine reads old rows until its next renewal", checkEqual(idle.checkLease() != nil, true))
+		idle.client.killProcess()
+	})
+}
+
+// The idle copy reaches no holder of the record. With 15 nodes, a majority of its home group has none.
+func TestKnownBugIdleCloneWithMovedLogReadsBeyondItsRenewal(t *testing.T) {
+	runMoveScenarioWith(t, func(changed *settings) { changed.NodeCount = 15 }, func(s *moveScenario) {
+		appendRequest := captureRequest[wire.Append](s.scenario)
+		idle := s.openOn(memberLetters)
+		s.commitMove(idle, firstOffset)
+		own := appendRequest.Load().Records[0]
+		time.Sleep(checkpointDelay)
+		s.hideLogEnds()
+
+		s.commitAsClone(firstOffset, own)
+		time.Sleep(2 * s.Lease)
+		knownbug.ExpectFailure(t, "the idle copy of a cloned machine reads old rows beyond its renewal", checkEqual(idle.checkLease() != nil, true))
 		idle.client.killProcess()
 	})
 }
@@ -47,6 +70,37 @@ func TestKnownBugClonesReportOneCommitTwice(t *testing.T) {
 		}
 		knownbug.ExpectFailure(t, "two copies of a machine report the commit that was running at their snapshot", checkEqual(acknowledgementCount == 3, false))
 	})
+}
+
+// Each copy deletes the database after the snapshot, with its own random numbers. A commit would get wire.StatusConflict.
+func TestKnownBugClonesReportOneDeletionTwice(t *testing.T) {
+	var firstRecord wire.Record
+	for cloneIndex := range uint64(2) {
+		runScenario(t, func(s *scenario) {
+			var token atomic.Uint64
+			token.Store(1)
+			s.clientOptions.GenerateToken = token.Load
+			s.blockCheckpoints()
+			appendRequest := captureRequest[wire.Append](s)
+			owner := s.openOn("ABC")
+			owner.requireCommit(0, "before the snapshot")
+			token.Store(2 + cloneIndex)
+			s.databases = nil
+			_ = owner.volume.Delete(s.ctx) // It stores its record, but no checkpoint.
+			request := appendRequest.Load().Records[0]
+			s.requireEqual("the database exists", request.Record.Exists, false)
+			if cloneIndex == 0 {
+				firstRecord = request.Record
+				firstRecord.Payload = bytes.Clone(firstRecord.Payload)
+				return
+			}
+			s.requireEqual("predecessor of the clone's record", firstRecord.PreviousChecksum, request.Record.PreviousChecksum)
+			request.Record, request.Deadline = firstRecord, s.readClock('A')
+			request.Deadline.Time += s.Lease
+			isAcknowledged := s.callMember('A', &wire.Append{Records: []wire.GuardedRecord{request}}) == nil
+			knownbug.ExpectFailure(t, "two copies of a machine report the same deletion", checkEqual(isAcknowledged, false))
+		})
+	}
 }
 
 func TestCheckOmitsFailedCommit(t *testing.T) {

@@ -21,6 +21,18 @@ func (s *moveScenario) sendAsClone(offset uint32, owner wire.Claim, buildRequest
 	s.requireSuccess("request of the clone", replies.AwaitSuccesses(s.ctx, len(memberLetters)))
 }
 
+// hideLogEnds loses the replies to renewals from the holders of a clone's record.
+func (s *moveScenario) hideLogEnds() {
+	s.network.AddFilter(func(message *simnet.Message) simnet.Action {
+		if message.Reply != nil {
+			if result, isRenewal := message.Reply.Body.(*wire.RenewResult); isRenewal && len(result.LogEnds) > 0 {
+				return simnet.Reset
+			}
+		}
+		return simnet.Deliver
+	})
+}
+
 // A clone has the owner's epoch and token. It moves the log home and stores a checkpoint, and the first group forgets the log.
 func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
 	for _, hidesLogEnds := range []bool{false, true} {
@@ -31,14 +43,9 @@ func TestRegressionForgottenLogAdmitsNoStaleClone(t *testing.T) {
 			stored := checkpointRequest.Load()
 			s.requireEqual("LSN of the checkpoint", stored.Checkpoint.LSN, stale.volume.GetStatus().LSN)
 			// With hidesLogEnds only the checkpoint reveals the clone, as for an owner that reaches no holder of the clone's record.
-			s.network.AddFilter(func(message *simnet.Message) simnet.Action {
-				if hidesLogEnds && message.Reply != nil {
-					if result, isRenewal := message.Reply.Body.(*wire.RenewResult); isRenewal && len(result.LogEnds) > 0 {
-						return simnet.Reset
-					}
-				}
-				return simnet.Deliver
-			})
+			if hidesLogEnds {
+				s.hideLogEnds()
+			}
 			previous := stored.Checkpoint.Position
 			move := wire.Record{Position: wire.Position{LSN: previous.LSN + 1, Size: previous.Size, Exists: true}, PreviousChecksum: previous.Checksum, OriginEpoch: stored.Epoch}
 			move.Checksum = move.ComputeChecksum()
@@ -65,12 +72,7 @@ func TestRegressionRecordOfCloneEndsReads(t *testing.T) {
 			time.Sleep(checkpointDelay)
 			s.requireSuccess("lease before the clone's commit", idle.checkLease())
 
-			record := wire.Record{Position: own.Record.Position, PreviousChecksum: own.Record.Checksum, OriginEpoch: own.Epoch}
-			record.LSN++
-			record.Checksum = record.ComputeChecksum()
-			s.sendAsClone(offset, own.Claim, func(guard wire.Guard) wire.Message {
-				return &wire.Append{Records: []wire.GuardedRecord{{Guard: guard, Record: record}}}
-			})
+			s.commitAsClone(offset, own)
 			time.Sleep(s.Lease / 2)
 			s.requireError("lease after the clone's commit", idle.checkLease(), quorum.ErrFailed)
 		})

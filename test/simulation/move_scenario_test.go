@@ -31,8 +31,13 @@ type moveScenario struct {
 }
 
 func runMoveScenario(t *testing.T, run func(*moveScenario)) {
+	runMoveScenarioWith(t, func(*settings) {}, run)
+}
+
+func runMoveScenarioWith(t *testing.T, changeSettings func(*settings), run func(*moveScenario)) {
 	runScenarioWith(t, func(changed *settings) {
 		changed.Layout.GroupCount, changed.AntiEntropyInterval = moveGroupCount, 200*time.Millisecond
+		changeSettings(changed)
 	}, func(base *scenario) {
 		s := &moveScenario{scenario: base}
 		s.clientOptions.ChooseLogGroup = func(string, placement.GroupIndex) placement.GroupIndex { return s.getGroupIndex(s.nextOffset.Load()) }

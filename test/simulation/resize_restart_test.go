@@ -54,3 +54,32 @@ func TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup(t *testing.T) {
 		s.verifyOn(memberLetters, owner)
 	})
 }
+
+// F has never been in the group, so no stored generation proves its disk after a crash.
+func TestKnownBugNewMemberThatRestartsStopsItsGroup(t *testing.T) {
+	countUnavailableGroups := func(s *scenario, restartsNewMember bool) int {
+		s.createStripes()
+		s.drainMember('E')
+		s.requireSuccess("end the change", s.waitUntil(func() error { return checkEqual(s.monitors.getMap().Groups[0].ChangeGeneration, uint64(0)) }))
+		destroyNode(s.getMember('E'))
+		added, unblock := s.nodes[s.NodeCount], s.blockCatchUps()
+		added.startProcess()
+		s.requireSuccess("add F", s.waitUntil(func() error { return checkEqual(s.isMember(added.id), true) }))
+		destroyNode(s.getMember('D'))
+		s.getMember('C').cutPower()
+		if restartsNewMember {
+			added.killProcess()
+			added.startProcess()
+		}
+		s.getMember('C').startProcess()
+		unblock()
+		time.Sleep(recoveryTimeout)
+		return s.evaluateStatus().Groups.Unavailable
+	}
+	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
+		s.requireEqual("unavailable groups without the restart", countUnavailableGroups(s, false), 0)
+	})
+	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
+		knownbug.ExpectFailure(t, "a new member that restarts stops its group", checkEqual(countUnavailableGroups(s, true), 0))
+	})
+}

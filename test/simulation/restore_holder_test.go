@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
@@ -77,4 +79,38 @@ func TestKnownBugReturningNodeIsRefusedAfterCheckpointOfItsCommits(t *testing.T)
 		s.commitInNewProcess("N")
 		knownbug.ExpectFailure(t, "a returning node is refused although the group has its commits", checkEqual(compareDisk(), 0))
 	})
+}
+
+// A has missed the restore. B starts on its snapshot, and then on its later disk, which alone has the second checkpoint.
+// No application commits after the restore.
+func TestKnownBugReturningNodeIsRefusedAfterLaterCheckpointOfSecondHolder(t *testing.T) {
+	countRefusals := func(hasLaterCheckpoint bool) (refusalCount int) {
+		runScenarioWith(t, func(changed *settings) { changed.AntiEntropyInterval = 3 * time.Second }, func(s *scenario) {
+			s.createStripes()
+			firstHolder, secondHolder, restoreServers := s.getMember('A'), s.getMember('B'), s.copyServers("BCDE")
+			s.databases = nil
+			unblockReports := s.blockMessages(selectTypes("", &wire.Heartbeat{})) // A witness would recognize the restored disks.
+			s.commitInNewProcess("12L")
+			time.Sleep(time.Millisecond) // The close has waited for only three members.
+			if hasLaterCheckpoint {
+				unblock := s.blockMessages(selectTypes("A", &wire.Acquire{}, &wire.Append{}, &wire.SetCheckpoint{}, &wire.Release{}))
+				s.commitInNewProcess("L")
+				time.Sleep(time.Millisecond)
+				unblock()
+			}
+			firstHolder.cutPower()
+			restoreLaterDisk := s.copyDisks("B")
+			secondHolder.cutPower()
+			unblockReports()
+			restoreServers()
+			secondHolder.cutPower()
+			restoreLaterDisk()
+			s.requireEqual("refused starts of B", s.countRefusedStarts(secondHolder), 0)
+			s.requireSuccess("value before A's return", s.checkValueOn('B', 'L'))
+			refusalCount = s.countRefusedStarts(firstHolder)
+		})
+		return refusalCount
+	}
+	require.Zero(t, countRefusals(false))
+	knownbug.ExpectFailure(t, "a returning node is refused although the group has a checkpoint of its commits", checkEqual(countRefusals(true), 0))
 }

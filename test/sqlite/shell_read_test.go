@@ -91,6 +91,13 @@ func TestShellReportsFailedReads(t *testing.T) {
 		t.Run("load by an argument", func(t *testing.T) {
 			knownbug.ExpectFailure(t, "after SELECT load_extension in an argument, a dot-command prints wrong output after a failed read", violation)
 		})
+
+		require.NoError(t, os.WriteFile(scriptPath, []byte(loadArguments[1]+"\n"), 0o600))
+		loadArguments, loadCommand = nil, ".read "+scriptPath
+		violation = findWrongOutput()
+		t.Run("load by .read", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "after SELECT load_extension in a file of .read, a dot-command prints wrong output after a failed read", violation)
+		})
 	})
 }
 

@@ -63,6 +63,16 @@ func TestKnownBugLaterDeltaHidesLostWriteOfChosenRows(t *testing.T) {
 	knownbug.ExpectFailure(t, "a block's checksum hides the rest of a lost change that was chosen to keep it", err)
 }
 
+// The fold has no space to freeze the file, so it writes the block over its previous content.
+func TestKnownBugFullDiskHidesLostWriteOfChosenRows(t *testing.T) {
+	r, history := createCollidingReplica(t)
+	r.writeCollision(history, 2, collidingBlock)
+	r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
+	r.foldAndLoseWrite(history)
+	_, err := history.VerifyReplica(r.Store)
+	knownbug.ExpectFailure(t, "on a full disk, a block's checksum hides a lost change that was chosen to keep it", err)
+}
+
 func TestOlderBlockDoesNotStandInForOneThatThePeerHasLost(t *testing.T) {
 	r, history := createCollidingReplica(t)
 	history.CommitCollision(2, collidingBlock)

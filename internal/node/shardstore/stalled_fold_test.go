@@ -2,6 +2,7 @@ package shardstore_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -141,6 +142,43 @@ func TestKnownBugUnreadableRunFileStopsItsShard(t *testing.T) {
 	})
 }
 
+// The fold has no space for a run file, in which it could keep the deltas of the unreadable window.
+func TestKnownBugUnreadableBlockOnFullDiskStopsItsShard(t *testing.T) {
+	writeBatch := func(t *testing.T, hasBadTable, isDiskFull bool) error {
+		r, history := createReplica(t, wideBlockCount)
+		r.options.MemoryBudget = 16 << 10
+		if r.restartOn(r.fileSystem.Kill()); hasBadTable {
+			r.restartWithBadTable(12)
+		}
+		if isDiskFull {
+			r.fileSystem.SetCapacity(r.fileSystem.GetUsedBytes())
+		}
+		history.CommitLargeDeltas(wideBlockCount, listBlocks(13, wideBlockCount, 1)...)
+		return history.WriteBatch(r.Store, 1)
+	}
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, writeBatch(t, true, false)) })
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, writeBatch(t, false, true)) })
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "on a full disk, an unreadable block that no peer replaces stops the checkpoints of its shard", writeBatch(t, true, true))
+	})
+}
+
+func TestKnownBugUnreadableImageFilePreventsOpen(t *testing.T) {
+	r, source := createForkSource(t, forkBlockCount)
+	r.requireFork(source, "clone")
+	require.NoError(t, r.Close())
+	paths := r.fileSystem.ListFiles()
+	index := slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".image") })
+	require.GreaterOrEqual(t, index, 0, "no image among %v", paths)
+	store, err := shardstore.Open(&badSectorDisk{FileSystem: r.fileSystem, path: paths[index]}, "shards", r.options)
+	if err == nil {
+		require.NoError(t, store.Close())
+	} else {
+		require.ErrorIs(t, err, syscall.EIO)
+	}
+	knownbug.ExpectFailure(t, "a bad sector in an image file keeps its node from starting", err)
+}
+
 // createStalledShard fills the write buffer with a new shard whose file cannot be written.
 func (r *replica) createStalledShard(name string) (*shardtest.History, error) {
 	history := shardtest.NewHistory(shardstore.Key{Name: name, Shard: testKey.Shard}, testLayout, 1)
@@ -182,6 +220,8 @@ func TestStalledShardsLeaveMemoryForOthers(t *testing.T) {
 		require.NoError(t, err)
 		_, err = r.createStalledShard("refused")
 		require.ErrorIs(t, err, wire.StatusOverloaded)
+		history.CommitLargeDeltas(wideBlockCount, listBlocks(0, 100, 1)...)
+		knownbug.ExpectFailure(t, "more than eight stalled shards stop the checkpoints of all others", history.WriteBatch(r.Store, r.getState().AppliedLSN))
 
 		r.fileSystem.SetFaultHook(nil)
 		require.NoError(t, stalled.WriteBatch(r.Store, 1))

@@ -155,3 +155,14 @@ func TestOpenPassesBadPageAmongEntries(t *testing.T) {
 	_, err := tryOpenTable(t, b.createBadPageDisk(fileSystem, b.start+disk.Alignment), Options{})
 	knownbug.ExpectFailure(t, "a bad sector in the written part of a log keeps its node from starting", err)
 }
+
+func TestKnownBugBadPageAfterTheEndPreventsOpen(t *testing.T) {
+	fileSystem := memdisk.New(memdisk.Options{})
+	b := openTable(t, fileSystem, Options{})
+	b.commitKeys(t, 5, 3000)
+	_, err := tryOpenTable(t, b.createBadPageDisk(fileSystem, alignUp(uint64(b.GetEnd()), disk.Alignment)), Options{})
+	if err != nil {
+		require.ErrorIs(t, err, syscall.EIO)
+	}
+	knownbug.ExpectFailure(t, "a bad sector in the page after a log's end keeps its node from starting", err)
+}
