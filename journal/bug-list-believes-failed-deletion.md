@@ -19,21 +19,31 @@ They do the same for a new database without a checkpoint and without an owner.
 
 One read of the log for each such name, which fails if the record's group has no majority.
 
-## What remains
-
-The size and the LSN in a list can still be those of a commit with an unknown outcome, and so can the existence of a new database while its owner has the lease.
-`TestKnownBugListShowsFailedCommit` shows both. No fix was attempted: deciding them needs a read of the log of each database with a record above its checkpoint.
-
 ## Test
 
 `TestCommandsAgreeWithNextOpenOnDeletionOfMinority`.
 
 ## A dead opener failed the whole list
 
-A model that tested the fix killed a `db delete`, and then an opener of that name during its takeover. Nobody can decide the last record until that opener's lease has ended, which is no sooner than a read's timeout, so `db list` and `backup create` failed for all databases. The read now continues for one lease. `TestListWaitsForTheLeaseOfADeadOpener` failed without that. Such a name still delays a list with another prefix for that long.
+A model that tested the fix killed a `db delete`, and then an opener of that name during its takeover. Nobody can decide the last record until that opener's lease has ended, which is no sooner than a read's timeout, so `db list` and `backup create` failed for all databases. The read now continues for one lease. `TestListWaitsForTheLeaseOfADeadOpener` failed without that.
 
 ## A record on full disks failed the whole list
 
 A model that recorded histories filled all disks and stopped one node. The last record of a new database was on two members and could not be copied, so `db list` and `backup create` failed for all databases.
 That record decides nothing if its committed predecessor has the database too, so its error is now ignored. `TestListNeedsNoCopyOfARecordThatFollowsACreation` failed without that.
-A creation or a deletion that cannot be decided still fails the list.
+A creation or a deletion that cannot be decided still fails the list of the backup.
+
+## The size, the LSN and a new database
+
+The first fix decided only whether a database exists. A list still showed the size and LSN of a record on a minority, and a new database whose creator had died within a lease.
+
+`db list`, `db info` and `snapshot list` now decide each record above a checkpoint. A majority confirms the listed record, as it does for a reader, and they read the log only if that fails.
+Reading each log was rejected, because a busy database has up to a minute of commits in it. Comparing the members' lists was rejected, because only three of five members get a record, and a list is not durable.
+
+A name that cannot be decided fails no `db list`. It is shown at its last certain commit, with the cause. Names with another prefix are not decided.
+The backup's list is unchanged: it reads each database that it copies as a reader does.
+
+**Cost.** Two round trips for each database with a record above its checkpoint. Beside `picket bench --databases 1000 --rate 2` on nine nodes of one overloaded machine, a list took 0.55 to 0.74 s,
+against 0.29 to 0.65 s for release 0.3.0, in three runs each. It was not measured with 40,000 busy databases. A dead opener delays a list until its lease ends.
+
+**Tests.** `TestListShowsNoCommitThatTheNextOpenDiscards` was expected to fail. `TestListConfirmsACommitWithoutReadingTheLog` covers the cost.

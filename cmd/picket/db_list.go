@@ -26,6 +26,7 @@ func newListCommand(flags *databaseFlags) *cobra.Command {
 			for _, name := range interruptedNames {
 				command.PrintErrf("picket: an import or delete of %q did not finish; repeat it, or free its space with `picket db delete`\n", name)
 			}
+			reportUndecidedCommits(command, summaries...)
 			if flags.isJSON {
 				return printJSON(command.OutOrStdout(), summaries)
 			}
@@ -53,11 +54,21 @@ func newInfoCommand(flags *databaseFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			reportUndecidedCommits(command, details.Summary)
 			if flags.isJSON {
 				return printJSON(command.OutOrStdout(), details)
 			}
 			return printTable(command.OutOrStdout(), formatDetails(details))
 		}),
+	}
+}
+
+func reportUndecidedCommits(command *cobra.Command, summaries ...catalog.Summary) {
+	for _, summary := range summaries {
+		if summary.UndecidedCause != "" {
+			command.PrintErrf("picket: %q is shown at LSN %d; the outcome of a later commit, which may create or delete it, is unknown: %s\n",
+				summary.Name, summary.LSN, escapeText(summary.UndecidedCause))
+		}
 	}
 }
 

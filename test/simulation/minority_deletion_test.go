@@ -8,7 +8,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // openIfExists opens and closes the database, and reports whether it exists.
@@ -110,11 +109,13 @@ func TestListNeedsNoCopyOfARecordThatFollowsACreation(t *testing.T) {
 		summaries, _, err := databases.ListDatabases(s.ctx, s.model.name)
 		s.requireSuccess("list", err)
 		s.requireEqual("number of databases", len(summaries), 1)
+		s.requireEqual("the last commit is reported as undecided", summaries[0].UndecidedCause != "", true)
+		s.requireEqual("size", summaries[0].Size, uint64(8))
 	})
 }
 
 // Only A has the last record, and the next open misses A.
-func TestKnownBugListShowsFailedCommit(t *testing.T) {
+func TestListShowsNoCommitThatTheNextOpenDiscards(t *testing.T) {
 	for name, failCommit := range map[string]func(*scenario, operator){
 		"growth": func(s *scenario, writer operator) {
 			owner := s.requireOpen(writer, survivorDatabaseName)
@@ -152,7 +153,7 @@ func TestKnownBugListShowsFailedCommit(t *testing.T) {
 				sizes := listSizes("DE")
 				s.getMember('A').killProcess()
 				s.openIfExists(databases)
-				knownbug.ExpectFailure(t, "a list shows a commit that the next open discards", checkEqual(sizes, listSizes("A")))
+				s.requireEqual("sizes before the open", sizes, listSizes("A"))
 			})
 		})
 	}

@@ -2,8 +2,12 @@ package catalog
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
@@ -16,6 +20,8 @@ type Summary struct {
 	LSN           uint64 `json:"lsn"`
 	CheckpointLSN uint64 `json:"checkpoint_lsn"`
 	Lease         Lease  `json:"lease"`
+	// UndecidedCause, unless it is empty, says why the outcome of a commit after LSN is unknown. That commit may create or delete the database.
+	UndecidedCause string `json:"undecided_cause,omitempty"`
 }
 
 // LeaseState says whether a process owns a database.
@@ -62,14 +68,19 @@ type Placement struct {
 // ListDatabases returns the databases whose names start with prefix, in name order. interruptedNames
 // have no database, but keep the space of a killed import or delete until RunReclaimer or their next owner frees it.
 func (c *Catalog) ListDatabases(ctx context.Context, prefix string) (summaries []Summary, interruptedNames []string, err error) {
-	states, err := c.ListLockStates(ctx)
-	summaries = make([]Summary, 0, len(states))
-	for _, state := range states {
+	states, err := c.client.ListLockStates(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	decided, err := c.client.DecideLastCommits(ctx, slices.DeleteFunc(states, func(state wire.LockState) bool {
+		return !strings.HasPrefix(state.Name, prefix) || ParseLockName(state.Name).Label != ""
+	}))
+	summaries = make([]Summary, 0, len(decided))
+	for _, state := range decided {
 		switch {
-		case !strings.HasPrefix(state.Name, prefix), ParseLockName(state.Name).Label != "":
-		case state.Last.Exists:
+		case state.MayExist:
 			summaries = append(summaries, summarizeState(state))
-		case isInterrupted(state):
+		case isInterrupted(state.LockState):
 			interruptedNames = append(interruptedNames, state.Name)
 		}
 	}
@@ -83,11 +94,11 @@ func isIncomplete(state wire.LockState) bool {
 
 // DescribeDatabase wraps quorum.ErrNotFound if there is no database called name.
 func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, error) {
-	snapshots, err := c.client.ListSnapshotStates(ctx, name)
+	snapshots, _, err := c.listDecidedSnapshots(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	state, err := c.FetchLockState(ctx, name)
+	state, err := c.fetchDecidedState(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +119,21 @@ func (c *Catalog) DescribeDatabase(ctx context.Context, name string) (*Details, 
 	return details, err
 }
 
-func summarizeState(state wire.LockState) Summary {
+func (c *Catalog) fetchDecidedState(ctx context.Context, name string) (quorum.DecidedState, error) {
+	state, err := c.client.DescribeDatabase(ctx, name)
+	if err != nil && !errors.Is(err, quorum.ErrNotFound) {
+		return quorum.DecidedState{}, err
+	}
+	decided, err := c.client.DecideLastCommits(ctx, []wire.LockState{state})
+	if err != nil {
+		return quorum.DecidedState{}, err
+	} else if !decided[0].MayExist {
+		err = fmt.Errorf("describe %q: %w", name, quorum.ErrNotFound)
+	}
+	return decided[0], err
+}
+
+func summarizeState(state quorum.DecidedState) Summary {
 	owner := state.Lock.Owner
 	lease := Lease{State: LeaseExpired, Host: owner.Host, ProcessID: owner.ProcessID, Address: owner.Address}
 	if state.Lock.IsReleased {
@@ -116,10 +141,14 @@ func summarizeState(state wire.LockState) Summary {
 	} else if state.RemainingLease > 0 {
 		lease.State, lease.RemainingSeconds = LeaseHeld, state.RemainingLease.Seconds()
 	}
-	return Summary{
+	summary := Summary{
 		Name: state.Name, Size: state.Last.Size, Epoch: state.Lock.Epoch,
 		LSN: state.Last.LSN, CheckpointLSN: state.Checkpoint.LSN, Lease: lease,
 	}
+	if state.UndecidedErr != nil {
+		summary.UndecidedCause = state.UndecidedErr.Error()
+	}
+	return summary
 }
 
 func getPlacement(clusterMap *placement.Map, group placement.GroupIndex) Placement {

@@ -42,15 +42,27 @@ func (c *Catalog) CreateSnapshot(ctx context.Context, name, label string) (int64
 
 // ListSnapshots returns the snapshots of a database, oldest first.
 func (c *Catalog) ListSnapshots(ctx context.Context, name string) ([]Snapshot, error) {
-	states, err := c.client.ListSnapshotStates(ctx, name)
-	if err == nil {
-		err = c.client.DecideExistence(ctx, states)
-	}
+	states, undecidedErr, err := c.listDecidedSnapshots(ctx, name)
 	snapshots := summarizeSnapshots(states)
-	if err == nil && len(snapshots) == 0 {
-		_, err = c.FetchLockState(ctx, name)
+	if err = cmp.Or(err, undecidedErr); err == nil && len(snapshots) == 0 {
+		_, err = c.fetchDecidedState(ctx, name)
 	}
 	return snapshots, err
+}
+
+// listDecidedSnapshots returns the states of the snapshots of name at their last commits. undecidedErr reports one whose existence is unknown.
+func (c *Catalog) listDecidedSnapshots(ctx context.Context, name string) (states []wire.LockState, undecidedErr, err error) {
+	if states, err = c.client.ListSnapshotStates(ctx, name); err != nil {
+		return nil, nil, err
+	}
+	decided, err := c.client.DecideLastCommits(ctx, states)
+	for index, state := range decided {
+		if states[index].Last.Exists != state.Last.Exists {
+			undecidedErr = cmp.Or(undecidedErr, state.UndecidedErr)
+		}
+		states[index] = state.LockState
+	}
+	return states, undecidedErr, err
 }
 
 func summarizeSnapshots(states []wire.LockState) []Snapshot {

@@ -22,6 +22,23 @@ var (
 	ErrRunningTakeover = errors.New("a takeover has not decided the last record yet")
 )
 
+// ConfirmPosition returns a commit that is not below position, whose record a member has accepted under epoch. It reads no log.
+// isCommitted=false proves nothing, and is usual for a move. The error is that of the home group's probe.
+func ConfirmPosition(
+	ctx context.Context, readerLease *lease.Lease, progress *Progress, position wire.Position, epoch uint64,
+) (commit wire.Position, isCommitted bool, err error) {
+	reader, probes, err := progress.probeHome(ctx, readerLease, placement.HomeGroup)
+	if err != nil {
+		return commit, false, err
+	}
+	if checkpoint := lease.MergeStates(reader.listHomeStates()).Checkpoint; checkpoint.LSN >= position.LSN {
+		return checkpoint.Position, true, nil
+	}
+	reader.lastEntry = wire.LogEntry{Epoch: epoch, Record: wire.Record{Position: position}}
+	isCommitted, _ = reader.decideLastRecord(ctx, probes, position, &reader.lastEntry.Record)
+	return position, isCommitted, nil
+}
+
 // decideLastRecord reports whether last is committed. If not, it was not acknowledged before the call, or changes no content.
 func (r *Reader) decideLastRecord(ctx context.Context, homeProbes *fanout.Collector, previous wire.Position, last *wire.Record) (bool, error) {
 	if last.Checksum == r.keptChecksum {

@@ -12,7 +12,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/logreader"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
-	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -41,8 +40,7 @@ func (c *Client) awaitLastPosition(ctx context.Context, state *wire.LockState) e
 	for {
 		isLastAttempt := time.Now().After(leaseEnd)
 		err := c.decideLastPosition(ctx, state)
-		isUndecided := errors.Is(err, logreader.ErrRunningTakeover) || errors.Is(err, logreader.ErrAbandonedTakeover)
-		if !isUndecided || isLastAttempt {
+		if !isUnfinishedTakeover(err) || isLastAttempt {
 			return err
 		}
 		if err := clock.Sleep(ctx, timing.MaxRetryDelay); err != nil {
@@ -64,7 +62,7 @@ func (c *Client) decideLastPosition(ctx context.Context, state *wire.LockState) 
 			// The log has only commits, so the database exists with or without its last record.
 		case errors.Is(err, logreader.ErrAbandonedTakeover):
 			return errors.Join(err, r.requestTakeover(ctx, view))
-		case !errors.Is(err, commitlog.ErrBrokenChain) && !errors.Is(err, commitlog.ErrLostCommits) && !commitlog.IsBadCopy(err):
+		case !isDamagedLog(err):
 			return err
 		}
 		return nil
