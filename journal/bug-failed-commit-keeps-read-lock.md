@@ -26,4 +26,4 @@ Each statement in PHP, Node.js and Java asks for the state of the transaction. T
 
 ## Tests
 
-`TestCommitInOutageReleasesReadLock` (Python) and `TestFailedCommitReleasesReadLock` (Go, PHP and Node.js) fail without the fix. The second also shows what remains. Java has no test.
+`TestCommitInOutageReleasesReadLock` (Python) and `TestFailedCommitReleasesReadLock` (Go, PHP, Node.js and Java) fail without the fix. The second also shows what remains.

@@ -31,7 +31,7 @@ An `sql.Conn` without a failed call may be left for the next one to commit, as `
 A model that tested the fix found two regressions and a gap.
 
 - It wrapped Django's `close_if_unusable_or_obsolete`. With `CONN_MAX_AGE=None` a job can call that within its transaction, and then stored only the second half, without an error.
-- The rollback crashed PHP on a connection of the class `SQLite3` whose close had failed beside a blob, because its authorizer had a freed object. That class has no persistent connections, and is now left out. Only the finder's script shows this.
+- The rollback crashed PHP on a connection of the class `SQLite3` whose close had failed beside a blob, because its authorizer had a freed object. That class has no persistent connections, and is now left out. `TestPHPExitsAfterCloseHasFailedBesideBlob` shows the crash.
 - A fatal error in an SQL function left a statement of `PDO::exec` running, so later requests' writes never committed. A reset would commit a part of that statement, so the extension interrupts the connection, which then fails until its worker exits.
 
 A second model found faults in the second version, which rolled back at each signal of a handler of `django.core`:

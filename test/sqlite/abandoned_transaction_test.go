@@ -67,6 +67,25 @@ func TestTransactionEndsWithItsRequest(t *testing.T) {
 	})
 }
 
+// The blob fails the close, after which PHP frees the object to which the connection's authorizer refers.
+const phpUnclosedBlobScript = `(new SQLite3(':memory:'))->loadExtension(basename($argv[1]));
+class Database extends SQLite3 {}
+foreach (['SQLite3', 'Database'] as $class) {
+    $database = new $class(':memory:');
+    $database->exec("ATTACH 'file:$class?vfs=picket' AS orders; CREATE TABLE orders.item AS SELECT zeroblob(1) AS value; BEGIN");
+    $blobs[] = $database->openBlob('item', 'value', 1, 'orders');
+    $database = null;
+}
+echo 'ended';`
+
+func TestPHPExitsAfterCloseHasFailedBesideBlob(t *testing.T) {
+	t.Parallel()
+	extensionPath := harness.BuildExtension(t)
+	command := startCluster(t).NewCommand(harness.RequireTool(t, "php"), "-d", "sqlite3.extension_dir="+filepath.Dir(extensionPath), "-r", phpUnclosedBlobScript, extensionPath)
+	command.Env = append(command.Env, "USE_ZEND_ALLOC=0", "GLIBC_TUNABLES=glibc.malloc.perturb=165:glibc.malloc.tcache_count=0") // free overwrites the object.
+	require.Equal(t, "ended", runCommand(t, command))
+}
+
 func TestTransactionEndsWithItsSQLConn(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -103,6 +103,7 @@ func TestPythonCallbacksUseASharedConnection(t *testing.T) {
 		return strings.TrimSpace(runCommand(t, cluster.NewCommand(harness.RequirePython(t), getSourcePath("test/sqlite/testdata/shared_callbacks.py"), harness.BuildExtension(t), callback)))
 	}
 	require.Equal(t, adapterRowIDs, runCallback("adapter"))
+	require.Equal(t, "(1, [(2,)])", runCallback("pragma"))
 	require.Equal(t, "(1, [(3,), (2,)])", runCallback("function"))
 	require.Equal(t, "('SQLITE_BUSY', [(2,)])", runCallback("statement"))
 }

@@ -55,6 +55,10 @@ func TestFailedCommitReleasesReadLock(t *testing.T) {
 	t.Run("Node.js", func(t *testing.T) {
 		runCommand(t, cluster.NewCommand(requireNodeWithSQLite(t), "-e", nodeRetainedLockScript, extensionPath, "file:node?vfs=picket", fillVirtualTables, createItems))
 	})
+	t.Run("Java", func(t *testing.T) {
+		command := buildJavaCommand(t, extensionPath, "file:java?vfs=picket", "lock", fillVirtualTables, createItems)
+		runCommand(t, cluster.NewCommand(command[0], command[1:]...))
+	})
 	t.Run("Go", func(t *testing.T) {
 		writer := openConnection(t, cluster, "go")
 		writer.executeStatements(strings.Replace(fillVirtualTables, "fts5", "fts4", 1)) // The driver has no FTS5 by default.

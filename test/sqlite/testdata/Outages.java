@@ -1,5 +1,5 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint | commit]
+// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint | commit | lock STATEMENTS WRITE]
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -245,6 +245,16 @@ public class Outages {
         }
     }
 
+    // The COMMIT after statements fails, and write is that of another connection.
+    static void writeAfterFailedCommit(String url, String statements, String write) throws Exception {
+        try (var writer = DriverManager.getConnection(url); var statement = writer.createStatement();
+                var other = DriverManager.getConnection(url + "&busy_timeout=0"); var otherStatement = other.createStatement()) {
+            statement.executeUpdate(statements);
+            expectFailure(() -> statement.execute("COMMIT"));
+            otherStatement.executeUpdate(write);
+        }
+    }
+
     // No call of the VFS fails.
     static void checkConflict(String url) throws Exception {
         var pool = new HikariDataSource(); // With its proxies, this frame has no object of sqlite-jdbc.
@@ -281,6 +291,10 @@ public class Outages {
         }
         if (arguments.length > 2 && arguments[2].equals("commit")) {
             commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1]);
+            return;
+        }
+        if (arguments.length > 2 && arguments[2].equals("lock")) {
+            writeAfterFailedCommit("jdbc:sqlite:" + arguments[1], arguments[3], arguments[4]);
             return;
         }
         if (arguments.length > 2) {

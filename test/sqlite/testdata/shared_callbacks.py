@@ -2,7 +2,7 @@
 
 Usage: shared_callbacks.py EXTENSION_PATH CASE
 
-CASE is "adapter", "function" or "statement". It prints what the callback has read, or the error.
+CASE is "adapter", "pragma", "function" or "statement". It prints what the callback has read, or the error.
 """
 
 import faulthandler
@@ -36,8 +36,8 @@ def read_last_row_id_in_adapter() -> object:
     return row_ids
 
 
-def write_in_function(sql: str) -> object:
-    """Runs sql and a PRAGMA within a SELECT, while another thread's write waits for that SELECT."""
+def write_in_function(sql: str | None) -> object:
+    """Runs sql, unless it is None, and a PRAGMA within a SELECT, while another thread's write waits for that SELECT."""
     has_write_started, is_in_function = threading.Event(), threading.Event()
 
     class Statement(str):
@@ -49,7 +49,8 @@ def write_in_function(sql: str) -> object:
     def get_user_version() -> int | str:
         is_in_function.set()
         try:
-            shared.execute(sql, (3,)).fetchall()
+            if sql is not None:
+                shared.execute(sql, (3,)).fetchall()
         except sqlite3.OperationalError as error:
             return error.sqlite_errorname
         return int(shared.execute("PRAGMA user_version").fetchone()[0])
@@ -71,5 +72,7 @@ shared = sqlite3.connect(f"file:{sys.argv[2]}?vfs=picket", uri=True, isolation_l
 shared.executescript("CREATE TABLE item(id); PRAGMA user_version=1")
 if sys.argv[2] == "adapter":
     print(read_last_row_id_in_adapter())
+elif sys.argv[2] == "pragma":
+    print(write_in_function(None))
 else:  # Both threads would use one cached statement for equal texts.
     print(write_in_function(INSERT if sys.argv[2] == "statement" else INSERT + " RETURNING id"))
