@@ -277,6 +277,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The shell's `.dump` exited with 0 after an outage](bug-incomplete-dump-succeeds.md)
 - [An interrupted query made an attached reader miss commits](bug-interrupted-reader-is-stale.md)
 - [Java reported autocommit mode beside an open transaction](bug-java-autocommit-keeps-transaction.md)
+- [Java's commit() threw SQLITE_BUSY for a stored commit](bug-java-reports-busy-after-commit.md)
 - [A monitor on an empty directory exited once](bug-joining-monitor-exits.md)
 - [Each open of a journal searched all open files](bug-journal-open-searches-all-files.md)
 - [A killed worker made another worker's commit succeed without being stored](bug-killed-worker-loses-commit.md)

@@ -11,7 +11,7 @@ A [failed `RELEASE`](bug-failed-release-leaves-transaction-open.md) is the rever
 
 From such a failure until the program has ended its transaction, the VFS sees each statement, and applies [four rules](../docs/design/vfs.md#failed-transactions). `ROLLBACK` succeeds, and a program that has shown that it assumes the old transaction can write nothing.
 sqlite-jdbc and Python's `autocommit=False` always assume it. The extension reads the mode of the calling Java connection, and Python's wrappers read the attribute.
-sqlite-jdbc also assumes a transaction after the `begin immediate;` that follows its commit has met a lock, so the VFS treats that as a rollback.
+sqlite-jdbc also assumes a transaction after the `begin immediate;` that follows its rollback has met a lock, so the VFS treats that as a rollback. The one after a commit has [its own fix](bug-java-reports-busy-after-commit.md).
 
 Another model's prototype had a permanent trace callback, which cost time in each statement, and which Python's `set_trace_callback` displaced. The callback is now installed at the failure.
 SQLite has no getter for the application's callback, so `trace_hook.c` finds the fields that `sqlite3_trace_v2` changes, and forwards the events. It reads one private byte by its position, which says whether `SAVEPOINT` began the transaction.
@@ -42,9 +42,6 @@ After a failed `ROLLBACK TO` or `RELEASE`, other connectors still get `SQLITE_AB
 After `BEGIN` and an error, a write of a program that ignores the error is identical to that of one which has checked `sqlite3_get_autocommit`. In other connectors it commits alone, as on a local file.
 The same holds after a failed `ROLLBACK TO` in a transaction that `SAVEPOINT` began, since its program may never run `ROLLBACK`.
 The prototype also had a strict variant, which refused one of nine correct retry sequences, and each autocommit write without a `ROLLBACK`.
-
-With `transaction_mode=IMMEDIATE`, sqlite-jdbc's `commit()` throws `SQLITE_BUSY` for its next `BEGIN` although the commit is stored, as on a local file.
-`TestKnownBugJavaReportsBusyForStoredCommit` shows it with the lock of an attached file. No fix was attempted.
 
 ## Cost
 

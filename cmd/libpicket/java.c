@@ -97,18 +97,42 @@ static bool undo_mode_change(jni_interface environment, void *config, void *fram
     return is_mode_change;
 }
 
-// In autocommit mode, sqlite-jdbc follows each finished statement with a BEGIN and a COMMIT.
-static bool is_ensuring_autocommit(jni_interface environment, void *config, void *frame) {
+// Reports whether a method of sqlite-jdbc called name has made the current call.
+static bool is_within_method(jni_interface environment, const char *name) {
     void *frames = get_frames(environment);
     for (int depth = 0; depth < get_length(environment, frames); depth++) {
-        frame = get_element(environment, frames, depth);
+        void *frame = get_element(environment, frames, depth);
         if (depth == MAX_JAVA_FRAME_COUNT || !is_connector_frame(environment, frame)) {
             break;
-        } else if (is_method(environment, frame, "ensureAutoCommit")) {
+        } else if (is_method(environment, frame, name)) {
             return true;
         }
     }
     return false;
+}
+
+// In autocommit mode, sqlite-jdbc follows each finished statement with a BEGIN and a COMMIT.
+static bool is_ensuring_autocommit(jni_interface environment, void *config, void *frame) {
+    return is_within_method(environment, "ensureAutoCommit");
+}
+
+static bool is_committing(jni_interface environment, void *config, void *frame) {
+    return is_within_method(environment, "commit");
+}
+
+// commit() also begins the next transaction, and must not throw once its COMMIT has succeeded. If
+// BEGIN IMMEDIATE or EXCLUSIVE fails, a deferred BEGIN leaves the locks to the next statement.
+int picket_replace_failed_begin(const abi_function *slots, void *statement, int code) {
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    sqlite3 *connection = picket_get_connection(slots, statement);
+    if (picket_classify_statement(sqlite.sql(statement)) != STATEMENT_BEGIN ||
+        !sqlite.get_autocommit(connection) || !picket_has_database(connection, slots) ||
+        !visit_connection_config(is_committing)) {
+        return code;
+    }
+    (void)sqlite.reset(statement); // It releases the locks of earlier databases.
+    // java_pool.c takes this text for the connector's own.
+    return sqlite.exec(connection, "begin;", NULL, NULL, NULL) == ABI_OK ? ABI_DONE : code;
 }
 
 static void throw_dropped_commit(void) {

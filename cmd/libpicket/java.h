@@ -13,6 +13,9 @@ bool picket_is_java_host(void);
 // Reports whether the calling connection of sqlite-jdbc has left autocommit mode.
 bool picket_has_java_transaction(void);
 
+// Returns the result that sqlite-jdbc gets for a step of statement that has failed with code.
+int picket_replace_failed_begin(const abi_function *slots, void *statement, int code);
+
 void picket_watch_java_connection(sqlite3 *connection, const abi_function *slots);
 
 #pragma GCC visibility pop

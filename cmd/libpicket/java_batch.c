@@ -3,7 +3,8 @@
 // commits.
 //
 // No callback of SQLite reports the failure of sqlite3_exec, so this wraps the native method. It
-// also wraps that of sqlite3_prepare, because both must first apply the rule of java_pool.c.
+// also wraps that of sqlite3_prepare, because both must first apply the rule of java_pool.c,
+// and that of sqlite3_step, whose result java.c can replace.
 #define _GNU_SOURCE
 #include "java_batch.h"
 
@@ -16,18 +17,21 @@
 #include "connection.h"
 #include "connector.h"
 #include "failure.h"
+#include "java.h"
 #include "java_pool.h"
 #include "jni_calls.h"
 #include "statement_kind.h"
 
 typedef int exec_method(jni_interface environment, void *database, void *sql);
 typedef int64_t prepare_method(jni_interface environment, void *database, void *sql);
+typedef int step_method(jni_interface environment, void *database, int64_t statement);
 
 // Each class loader can have its own copy of sqlite-jdbc.
 typedef struct wrapped_class {
     void *class, *pointer_field;
     exec_method *exec;
     prepare_method *prepare;
+    step_method *step;
     const abi_function *slots;
     struct wrapped_class *next;
 } wrapped_class;
@@ -77,7 +81,7 @@ static sqlite3 *get_handle(jni_interface environment, wrapped_class *wrapped, vo
                                          void *)(environment, database, wrapped->pointer_field);
 }
 
-// These two methods are synchronized, as are all others that use the connection.
+// These three methods are synchronized, as are all others that use the connection.
 static int64_t prepare_statement(jni_interface environment, void *database, void *sql) {
     wrapped_class *wrapped = find_wrapped_class(environment, database);
     sqlite3 *connection = get_handle(environment, wrapped, database);
@@ -88,6 +92,14 @@ static int64_t prepare_statement(jni_interface environment, void *database, void
         picket_record_borrower_work(connection);
     }
     return statement;
+}
+
+static int step_statement(jni_interface environment, void *database, int64_t statement) {
+    wrapped_class *wrapped = find_wrapped_class(environment, database);
+    int code = wrapped->step(environment, database, statement);
+    return code == ABI_ROW || code == ABI_DONE || has_exception(environment)
+               ? code
+               : picket_replace_failed_begin(wrapped->slots, (void *)(intptr_t)statement, code);
 }
 
 static int execute_batch(jni_interface environment, void *database, void *sql) {
@@ -118,7 +130,7 @@ static int execute_batch(jni_interface environment, void *database, void *sql) {
     return code;
 }
 
-// Sets the methods of wrapped, if the shared object that contains address has both.
+// Sets the methods of wrapped, if the shared object that contains address has all of them.
 static bool find_methods(wrapped_class *wrapped, const void *address) {
     Dl_info location;
     void *library = address != NULL && dladdr(address, &location) != 0
@@ -130,8 +142,9 @@ static bool find_methods(wrapped_class *wrapped, const void *address) {
     wrapped->exec = (exec_method *)dlsym(library, "Java_org_sqlite_core_NativeDB__1exec_1utf8");
     wrapped->prepare =
         (prepare_method *)dlsym(library, "Java_org_sqlite_core_NativeDB_prepare_1utf8");
+    wrapped->step = (step_method *)dlsym(library, "Java_org_sqlite_core_NativeDB_step");
     dlclose(library);
-    return wrapped->exec != NULL && wrapped->prepare != NULL;
+    return wrapped->exec != NULL && wrapped->prepare != NULL && wrapped->step != NULL;
 }
 
 // The connector's library contains SQLite, or calls it.
@@ -151,7 +164,8 @@ static void wrap_class(jni_interface environment, void *class, const abi_functio
         while (!atomic_compare_exchange_weak(&first_class, &wrapped->next, wrapped)) {
         }
         const void *methods[][3] = {{"_exec_utf8", "([B)I", (const void *)execute_batch},
-                                    {"prepare_utf8", "([B)J", (const void *)prepare_statement}};
+                                    {"prepare_utf8", "([B)J", (const void *)prepare_statement},
+                                    {"step", "(J)I", (const void *)step_statement}};
         CALL_JNI(int, REGISTER_NATIVES_INDEX, void *, const void *, int)
         (environment, class, methods, COUNT(methods));
     }

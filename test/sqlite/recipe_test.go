@@ -58,23 +58,19 @@ func TestKnownBugPoolLendsAnOpenTransaction(t *testing.T) {
 }
 
 // The lock of an attached file stands for another writer that gets its turn between COMMIT and BEGIN IMMEDIATE.
-func TestKnownBugJavaReportsBusyForStoredCommit(t *testing.T) {
+func TestJavaCommitSucceedsIfNextBeginIsBlocked(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
-	creator := openConnection(t, cluster, "orders")
-	creator.executeStatements(createItems)
-	creator.close()
-	arguments := buildJavaCommand(t, harness.BuildExtension(t), "file:orders?vfs=picket", "commit")
-	command := cluster.NewCommand(arguments[0], arguments[1:]...)
-	command.Dir = t.TempDir()
-	code := harness.MustRunCommand(t, command)
-	require.Contains(t, []string{"0", "5"}, code)
-	expectStored(cluster, "orders", countItems, "1")
-	var violation error
-	if code != "0" {
-		violation = errors.New("commit() has thrown SQLITE_BUSY, and its row is stored")
-	}
-	knownbug.ExpectFailure(t, "sqlite-jdbc reports the failure of its next BEGIN as that of a commit", violation)
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		creator := openConnection(t, cluster, mode+"?_journal_mode="+mode)
+		creator.executeStatements(createItems)
+		creator.close()
+		arguments := buildJavaCommand(t, harness.BuildExtension(t), "file:"+mode+"?vfs=picket", "commit")
+		command := cluster.NewCommand(arguments[0], arguments[1:]...)
+		command.Dir = t.TempDir()
+		runCommand(t, command)
+		expectStored(cluster, mode, "SELECT group_concat(value) FROM item", "stored,stored,stored,stored")
+	})
 }
 
 // buildAddonForNode22 compiles the sources of better-sqlite3 12 in modulePath.

@@ -211,14 +211,14 @@ public class Outages {
         }
     }
 
-    // The BEGIN that follows a commit meets a lock.
+    // The BEGIN that follows a rollback meets a lock.
     static void checkLockedBegin(String url) throws Exception {
         try (var holder = DriverManager.getConnection(url + "&transaction_mode=IMMEDIATE");
                 var connection = DriverManager.getConnection(url + "&busy_timeout=0")) {
             connection.setAutoCommit(false);
             connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(TransactionMode.IMMEDIATE);
             holder.setAutoCommit(false);
-            expectFailure(connection::commit);
+            expectFailure(connection::rollback);
             holder.setAutoCommit(true);
             expectFailure(() -> insertItem(connection, "refused"));
             connection.rollback();
@@ -227,21 +227,28 @@ public class Outages {
         }
     }
 
-    // Prints the result code of a commit whose next BEGIN meets the lock of an attached file.
-    static void commitBeforeLockedBegin(String url) throws Exception {
-        try (var holder = DriverManager.getConnection("jdbc:sqlite:other.db?transaction_mode=IMMEDIATE");
+    // The BEGIN that follows each commit meets the lock of holder. This stores two rows.
+    static void commitBeforeLockedBegin(String url, TransactionMode mode) throws Exception {
+        try (var holder = DriverManager.getConnection("jdbc:sqlite:other.db?transaction_mode=IMMEDIATE&busy_timeout=0");
+                var other = DriverManager.getConnection(url + "&transaction_mode=IMMEDIATE&busy_timeout=0");
                 var connection = DriverManager.getConnection(url + "&busy_timeout=0"); var statement = connection.createStatement()) {
             statement.execute("ATTACH 'file:other.db?vfs=unix' AS other");
             connection.setAutoCommit(false);
             insertItem(connection, "stored");
-            connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(TransactionMode.IMMEDIATE);
+            connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(mode);
             holder.setAutoCommit(false);
-            try {
-                connection.commit();
-                System.out.println(0);
-            } catch (SQLException failure) {
-                System.out.println(failure.getErrorCode());
-            }
+            connection.commit();
+            other.setAutoCommit(false); // The failed BEGIN has kept no lock.
+            connection.commit(); // This BEGIN meets the lock of the Picket database.
+            expectFailure(() -> insertItem(connection, "blocked"));
+            other.setAutoCommit(true);
+            insertItem(connection, "stored");
+            connection.commit();
+            insertItem(connection, "rolled back");
+            holder.setAutoCommit(true);
+            connection.rollback();
+            connection.commit();
+            expectFailure(() -> other.setAutoCommit(false)); // Without a conflict, BEGIN takes its locks.
         }
     }
 
@@ -290,7 +297,8 @@ public class Outages {
             loader.createStatement().execute("SELECT load_extension('" + arguments[0] + "')");
         }
         if (arguments.length > 2 && arguments[2].equals("commit")) {
-            commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1]);
+            commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1], TransactionMode.IMMEDIATE);
+            commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1], TransactionMode.EXCLUSIVE);
             return;
         }
         if (arguments.length > 2 && arguments[2].equals("lock")) {
