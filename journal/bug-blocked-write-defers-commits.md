@@ -37,11 +37,15 @@ The VFS's callback now resets nothing once a second thread has used the connecti
   `SQLITE_BUSY` was rejected: it would leave that write active too, and two loops that repeat their steps would refuse each other forever.
 - A statement that was blocked beside a cursor kept that cursor's snapshot, and the next query read it once, because SQLite counts that query as a reader before its trace event.
   At the profile event of the cursor's end, the VFS now runs `SELECT 1`, which is no reader, and whose trace event resets the statement. A direct reset could not tell a blocked statement from one that is executing a nested one.
+- That left C, where SQLite reports no end of a cursor that has started before the refusal. A statement that has locked one database and is blocked on a second holds a snapshot too.
+  No public call ends a read transaction beside a counted reader. But at its trace event that reader has accessed nothing, so the callback lowers SQLite's private `nVdbeRead` and `nVdbeWrite`, runs a read whose end releases the snapshot, and restores them.
+  It finds those fields by their change at the reset.
 
 ## What remains
 
-The last case remains in C, unless the program has a profile callback. SQLite reports the end of a statement only if such a callback was set at its start, and the cursor has started before the refusal.
-Its end releases no lock, so it calls no method of the VFS either. A permanent callback would not survive the program's `sqlite3_trace_v2`. The case `cursor` of the test shows it.
+Where the callback may not reset the statement, or the program has replaced it, a write gives `SQLITE_LOCKED` and a query keeps the snapshot (`TestKnownBugOtherThreadKeepsBlockedStatement`).
+The first version did reset it for another thread, which hid that thread's error. A replaced callback gets no event, and a query within an open snapshot takes no lock.
+The next query also keeps the snapshot in a debug build, which asserts the counts, if an authorizer forbids PRAGMAs, or if the blocked statement has the write lock of a third database. These three are from reading.
 SQLite 3.55 ends a blocked statement itself, and so has none of these cases.
 
 ## Cost
@@ -52,3 +56,4 @@ A refused lock and the statement after it visit the connection's prepared statem
 
 `TestWriteCommitsAfterBlockedStatement` fails without the fix, for C, PHP and `node:sqlite`. It and `TestVacuumKeepsTraceCallback` fail with the first version.
 `TestBlockedStatementOfOtherThreadKeepsItsError`, `TestWriteIsRefusedBesideBlockedStatement` and `TestQueryIsCurrentAfterStatementBlockedBesideCursor` fail with the second.
+`TestBlockedStatementLeavesNoSnapshotInWALMode` fails without the change of the counts.

@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -43,21 +44,6 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 		require.Equal(t, "1", writer.runCommand("COMMIT;"+countItems))
 		require.Equal(t, "0", other.runCommand("try "+insertItem))
 	})
-	t.Run("cursor", func(t *testing.T) {
-		writer := startCConnection(t, cluster, programPath, "cursor", "share=host", host.Environment...)
-		other := startCConnection(t, cluster, programPath, "cursor", "share=host", host.Environment...)
-		writer.runCommand("PRAGMA journal_mode=WAL;" + createItems)
-		writer.runCommand("step SELECT name FROM sqlite_schema")
-		other.runCommand(insertItem)
-		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
-		writer.runCommand("close")
-		var violation error
-		if rowCount := writer.runCommand(countItems); rowCount != "1" {
-			violation = fmt.Errorf("the query has counted %s rows, expected 1", rowCount)
-		}
-		require.Equal(t, "1", writer.runCommand(countItems))
-		knownbug.ExpectFailure(t, "a blocked statement passes the snapshot of an ended cursor to the next query", violation)
-	})
 	runForEach(t, []string{"PHP", "Node.js"}, func(t *testing.T, connector string) {
 		command := buildScriptCommand(t, connector, "blocked_write")
 		for _, table := range []string{"item", "entry"} { // The second is in a local file.
@@ -67,6 +53,41 @@ func TestWriteCommitsAfterBlockedStatement(t *testing.T) {
 			arguments := []string{"file:" + connector + table + "?vfs=picket", "file:" + filepath.Join(t.TempDir(), "local") + "?vfs=unix", "INSERT INTO " + table + "(value) VALUES ('blocked')"}
 			require.Equal(t, "1", runWithOutages(t, cluster, command[0], append(command[1:], arguments...)...), table)
 		}
+	})
+}
+
+// A blocked statement holds the snapshot of a cursor that has ended, or of the first of its two databases.
+func TestBlockedStatementLeavesNoSnapshotInWALMode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	runForEach(t, []string{"cursor", "attachment"}, func(t *testing.T, cause string) {
+		writer := startCConnection(t, cluster, programPath, cause, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, cause, "share=host", host.Environment...)
+		attach := "ATTACH 'file:" + cause + "-other?vfs=picket&share=host' AS other;"
+		writer.runCommand("PRAGMA journal_mode=WAL;" + attach + createItems + "; CREATE TABLE other.entry(id); CREATE TEMP TABLE copy(id)")
+		other.runCommand(attach)
+		for index, query := range []string{
+			countItems,
+			"BEGIN;" + countItems + "; COMMIT",
+			"SAVEPOINT batch;" + countItems + "; RELEASE batch",
+			"INSERT INTO copy SELECT count(*) FROM item; SELECT max(id) FROM copy",
+			"BEGIN IMMEDIATE;" + countItems + "; COMMIT",
+		} {
+			if cause == "cursor" {
+				writer.runCommand("step SELECT name FROM sqlite_schema")
+				other.runCommand(insertItem)
+				require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
+				writer.runCommand("close")
+			} else {
+				other.runCommand("BEGIN; INSERT INTO entry VALUES (1)")
+				require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step INSERT INTO entry SELECT id FROM item"))
+				other.runCommand("ROLLBACK;" + insertItem)
+			}
+			require.Equal(t, fmt.Sprint(index+1), writer.runCommand(query), query)
+		}
+		writer.runCommand(insertItem)
+		require.Equal(t, "6", other.runCommand(countItems))
 	})
 }
 
@@ -118,6 +139,34 @@ func TestWriteIsRefusedBesideBlockedStatement(t *testing.T) {
 			rowCount++
 			require.Equal(t, fmt.Sprint(rowCount), other.runCommand(countItems))
 		}
+	})
+}
+
+func TestKnownBugOtherThreadKeepsBlockedStatement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	runForEach(t, []string{"write", "query"}, func(t *testing.T, kind string) {
+		shared := startCConnection(t, cluster, programPath, kind, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, kind, "share=host", host.Environment...)
+		shared.runCommand("PRAGMA journal_mode=WAL;" + createItems)
+		if kind == "query" {
+			shared.runCommand("step SELECT name FROM sqlite_schema")
+		}
+		other.runCommand("BEGIN;" + insertItem)
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), shared.runCommand("step "+insertItem))
+		other.runCommand("COMMIT")
+		shared.runCommand("close")
+		var violation error
+		if kind == "query" {
+			if rowCount := shared.runCommand("thread " + countItems); rowCount != "1" {
+				violation = fmt.Errorf("the query has counted %s rows, expected 1", rowCount)
+			}
+		} else if code := shared.runCommand("thread try " + insertItem); code != "0" {
+			require.Equal(t, fmt.Sprint(int(sqlite3.ErrLocked)), code)
+			violation = errors.New("the write gives SQLITE_LOCKED")
+		}
+		knownbug.ExpectFailure(t, "no callback resets a statement that has got SQLITE_BUSY in another thread", violation)
 	})
 }
 

@@ -5,6 +5,8 @@
 // autocommit mode SQLite meanwhile ends no transaction: reads keep their snapshot, and that reset
 // rolls all writes back. So from a refused lock on, a trace callback resets the statement before
 // the next one. It has not changed anything, and its next step starts again.
+#include <string.h>
+
 #include "failure.h"
 #include "glue.h"
 
@@ -20,6 +22,49 @@ static sqlite3_stmt *find_blocked_statement(const abi_routines *sqlite, sqlite3 
     return statement;
 }
 
+// Four adjacent fields of SQLite's private sqlite3 structure.
+typedef struct {
+    int nVdbeActive, nVdbeRead, nVdbeWrite, nVdbeExec;
+} statement_counts;
+
+enum { SEARCH_SIZE = 448 }; // The fields end before offset 300, and the structure after 700.
+
+// original is a copy of connection from before the reset of reset_count statements. Returns NULL
+// for an unknown layout, and unless the only active statement is a reader that is executing.
+static statement_counts *find_statement_counts(sqlite3 *connection, const char *original,
+                                               int reset_count) {
+    for (size_t offset = 0; offset + sizeof(statement_counts) <= SEARCH_SIZE;
+         offset += sizeof(int)) {
+        statement_counts previous, *counts = (statement_counts *)((char *)connection + offset);
+        memcpy(&previous, original + offset, sizeof previous);
+        if (previous.nVdbeActive == 1 + reset_count && previous.nVdbeRead == 1 + reset_count &&
+            previous.nVdbeExec == 1 && counts->nVdbeActive == 1 && counts->nVdbeRead == 1 &&
+            counts->nVdbeExec == 1) {
+            return counts;
+        }
+    }
+    return NULL;
+}
+
+// A blocked statement can hold a snapshot: that of an ended cursor, or of another database. SQLite
+// counts the next statement as a reader before its trace event, and so keeps that snapshot for it.
+// That statement has not accessed a database yet, so this ends the snapshot without counting it.
+static void end_inherited_snapshot(const abi_routines *sqlite, sqlite3 *connection,
+                                   statement_counts *counts) {
+    // A debug build asserts that the counts match the statements.
+    if (counts == NULL || !sqlite->get_autocommit(connection) ||
+        sqlite->txn_state(connection, NULL) != ABI_TXN_READ || sqlite->compileoption_used == NULL ||
+        sqlite->compileoption_used("DEBUG")) {
+        return;
+    }
+    int write_count = counts->nVdbeWrite;
+    counts->nVdbeRead--;
+    counts->nVdbeWrite -= write_count;
+    picket_end_read_transactions(sqlite, connection);
+    counts->nVdbeRead++;
+    counts->nVdbeWrite += write_count;
+}
+
 bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
                                  sqlite3_stmt *current, const char *text) {
     // PRAGMA incremental_vacuum has rows without columns. Its reset must not be the one that
@@ -29,9 +74,17 @@ bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection
          sqlite->txn_state(connection, NULL) == ABI_TXN_WRITE)) {
         return false;
     }
-    for (sqlite3_stmt *statement = NULL;
-         (statement = find_blocked_statement(sqlite, connection, statement, current));) {
-        (void)sqlite->reset(statement); // Its step has returned that code.
+    sqlite3_stmt *statement = find_blocked_statement(sqlite, connection, NULL, current);
+    if (statement != NULL) {
+        char original[SEARCH_SIZE];
+        memcpy(original, connection, SEARCH_SIZE);
+        int reset_count = 0;
+        do {
+            (void)sqlite->reset(statement); // Its step has returned that code.
+            reset_count++;
+        } while ((statement = find_blocked_statement(sqlite, connection, statement, current)));
+        end_inherited_snapshot(sqlite, connection,
+                               find_statement_counts(connection, original, reset_count));
     }
     return true;
 }

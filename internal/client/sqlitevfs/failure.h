@@ -55,6 +55,10 @@ void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, 
 bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
                                  sqlite3_stmt *current, const char *text);
 
+// Runs a read of each database that has a read transaction. In autocommit mode, that ends those
+// transactions unless SQLite counts another reader.
+void picket_end_read_transactions(const abi_routines *sqlite, sqlite3 *connection);
+
 // Follows a statement that may have failed to commit, under the mutex of connection. It can replace
 // the error of connection.
 void picket_release_retained_lock(const abi_routines *sqlite, sqlite3 *connection);

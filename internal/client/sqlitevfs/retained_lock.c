@@ -8,12 +8,7 @@
 #include "failure.h"
 #include "trace_hook.h"
 
-void picket_release_retained_lock(const abi_routines *sqlite, sqlite3 *connection) {
-    if (!sqlite->get_autocommit(connection) ||
-        sqlite->txn_state(connection, NULL) != ABI_TXN_READ ||
-        picket_find_running_kinds(sqlite, connection) != 0) {
-        return;
-    }
+void picket_end_read_transactions(const abi_routines *sqlite, sqlite3 *connection) {
     const char *schema;
     for (int index = 0; (schema = sqlite->db_name(connection, index)) != NULL; index++) {
         char *sql = sqlite->txn_state(connection, schema) == ABI_TXN_READ
@@ -23,5 +18,12 @@ void picket_release_retained_lock(const abi_routines *sqlite, sqlite3 *connectio
             (void)sqlite->exec(connection, sql, NULL, NULL, NULL);
         }
         sqlite->free(sql);
+    }
+}
+
+void picket_release_retained_lock(const abi_routines *sqlite, sqlite3 *connection) {
+    if (sqlite->get_autocommit(connection) && sqlite->txn_state(connection, NULL) == ABI_TXN_READ &&
+        picket_find_running_kinds(sqlite, connection) == 0) {
+        picket_end_read_transactions(sqlite, connection);
     }
 }
