@@ -18,7 +18,13 @@ That alone failed with `opcache.jit=function`, whose code bypasses the hook. The
 ## What remains
 
 From Node.js 22 on, V8 can clear the hook's exception in an iterator's `return()`. Version 12 under `process.dlopen` then returns the row of a failed commit (`TestKnownBugBundledAddonHidesFailedCommitOfIterator`).
-With `require` it reports the failure. No fix was attempted, because the extension finds the methods to wrap only in the module cache. An addon that runs SQLite in other threads gets no hook, and was not tested.
+With `require` it reports the failure. The extension finds the methods to wrap only in the module cache. Three other routes were tried in JavaScript on Node.js 22, and failed:
+
+- A second `process.dlopen` of the addon creates new classes.
+- A structured stack trace from within the addon's method has no frame for it, and so no receiver.
+- A setter of `Object.prototype.done` that throws when `return()` builds its result aborts the process.
+
+An addon that runs SQLite in other threads gets no hook, and was not tested.
 Under PHP's JIT compiler, `fetchAll()` still drops an error of SQL itself, such as an overflow, as on a local file.
 
 ## Cost

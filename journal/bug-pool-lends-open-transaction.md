@@ -54,9 +54,16 @@ In the first two cases, a correct program and a faulty one make the same calls u
 
 Other pools of Java, and Django under ASGI, are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestKnownBugPoolLendsTransactionOfOneCall` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
 
+### A fatal error in an SQL function
+
+That persistent connection fails even if the statement only reads, and keeps its read lock. `TestTransactionEndsWithItsRequest` has the expected failure.
+
+An attempt reset the statement after the rollback, instead of the interrupt. Later writes committed, but the worker crashed when a later request named the aggregate that had failed.
+From reading: PDO frees its functions at the end of the request, and SQLite refuses their removal while a statement runs. The reset itself can call the freed finalizer of an aggregate.
+SQLite would also take each later statement for a nested one, which disables the extension's trace callbacks. The attempt was not kept.
+
 ## Cost
 
-A fatal error in an SQL function of `PDO::exec` fails that persistent connection even if the statement only reads.
 A transaction can no longer span requests, nor `sql.Conn`s after a failed call, nor borrowers of HikariCP if the first has run more than its `BEGIN`. Its later writes commit alone, and its `COMMIT` fails.
 If an `sql.Conn` is closed in its transaction after a second call, one statement of the next borrower fails, and the transaction keeps its locks until then.
 In Java, a transaction that SQL begins walks the stack: with one query it took 540 µs instead of 16 µs, in one run of 10,000 on a loaded machine. The first version did that for the transactions of `setAutoCommit` too, which took 618 µs. They now take 20 µs instead of 19 µs.

@@ -59,7 +59,15 @@ func TestTransactionEndsWithItsRequest(t *testing.T) {
 		}
 		if server == "PHP" {
 			fetchPage(t, http.MethodGet, address, "/?fatal")
-			require.Equal(t, "failed", sendRequest(insertItem), "the write could not commit")
+			rowCount := 2 * len(abandonedTransactions)
+			violation := errors.New("the next request's write has failed")
+			if result := sendRequest(insertItem); result == "ok" {
+				rowCount, violation = rowCount+1, nil
+			} else {
+				require.Equal(t, "failed", result)
+			}
+			reader.expectOutput(countItems, fmt.Sprint(rowCount))
+			knownbug.ExpectFailure(t, "a fatal error in an SQL function fails a persistent connection of PHP", violation)
 		} else {
 			require.Equal(t, "ok", sendRequest("BEGIN", insertItem, "SUBREQUEST", insertItem, "COMMIT"))
 			reader.expectOutput(countItems, fmt.Sprint(2*len(abandonedTransactions)+2))
