@@ -21,3 +21,4 @@ Each step gains one JNI call, and a failed `BEGIN` walks the stack twice. Neithe
 ## Test
 
 `TestJavaCommitSucceedsIfNextBeginIsBlocked` fails without the fix. `checkLockedBegin` in `Outages.java` now gets its failed `BEGIN` from `rollback()`.
+In one run with four threads, `busy_timeout=3` and retries, 400 increments gave 435 in WAL mode and 445 in a rollback mode without the fix, and 400 in both with it.

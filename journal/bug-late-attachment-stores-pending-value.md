@@ -22,6 +22,9 @@ Each such transaction installs and removes the callback, and calls it for each s
 
 A program that sets its own trace callback between the write lock and the statement after the `ATTACH` displaces Picket's. SQLite makes no call to the VFS for that either. `TestKnownBugTraceCallbackHidesLateAttachment` shows it.
 
+An attempt set the limit of attachments to 0 with the callback, which lifted it at an `ATTACH`. A program that had replaced the callback before its `ATTACH` then got `SQLITE_ERROR`, whatever the pending commit's outcome.
+One that replaced it after the `ATTACH` still stored the value. So it refused correct programs and left the bug, and was not kept. A wait at the `ATTACH` should close the second case, but not avoid that refusal.
+
 ## Test
 
 `TestLateAttachmentStoresNoPendingValue` fails without the fix.
