@@ -24,4 +24,4 @@ An interactive shell exits too, as it does for `.dump`. If `.load` was an argume
 
 ## Test
 
-`TestShellReportsFailedReads` fails without the fix, and shows the cases of an argument and of `.read`.
+`TestShellReportsFailedReads` fails without the fix, and shows the cases of an argument, of `.read` and of `ATTACH`.

@@ -23,11 +23,12 @@ func TestShellReportsFailedReads(t *testing.T) {
 		creator.close()
 		loadCommand := ".load " + extensionPath
 		var loadArguments []string
+		openCommand, schema := ".open file:"+mode+"?vfs=picket", "main"
 		// The last line of the output is 0 if no request has failed.
 		runShell := func(requestNumber int, input string, arguments ...string) (string, error) {
 			shell := cluster.NewCommand(harness.RequireTool(t, "sqlite3"), append(arguments, loadArguments...)...)
 			shell.Dir = t.TempDir()
-			shell.Stdin = strings.NewReader(fmt.Sprintf("%s\n.open file:%s?vfs=picket\nPRAGMA picket_fail_%d;\n%s\nPRAGMA picket_fail_0;\n", loadCommand, mode, requestNumber, input))
+			shell.Stdin = strings.NewReader(fmt.Sprintf("%s\n%s\nPRAGMA %s.picket_fail_%d;\n%s\nPRAGMA %[3]s.picket_fail_0;\n", loadCommand, openCommand, schema, requestNumber, input))
 			output, err := shell.Output()
 			return string(output), err
 		}
@@ -62,20 +63,20 @@ func TestShellReportsFailedReads(t *testing.T) {
 		require.Error(t, err)
 		require.Equal(t, "0\n2\n1\n", output, "the shell must continue after a failed SQL statement of .read")
 
-		findWrongOutput := func() error {
-			expectedOutput, err := runShell(0, ".sha3sum")
+		findWrongOutput := func(command string) error {
+			expectedOutput, err := runShell(0, command)
 			require.NoError(t, err)
 			for requestNumber := 1; ; requestNumber++ {
-				if output, err := runShell(requestNumber, ".sha3sum"); err == nil {
+				if output, err := runShell(requestNumber, command); err == nil {
 					return nil
 				} else if !strings.HasPrefix(expectedOutput, output) {
 					return fmt.Errorf("output %q, expected a prefix of %q", output, expectedOutput)
 				}
 			}
 		}
-		require.NoError(t, findWrongOutput())
+		require.NoError(t, findWrongOutput(".sha3sum"))
 		loadCommand = "SELECT load_extension('" + extensionPath + "');"
-		require.NoError(t, findWrongOutput())
+		require.NoError(t, findWrongOutput(".sha3sum"))
 		for _, input := range []string{countItems + ";\n" + countItems + ";", ".read " + scriptPath} {
 			output, err = runShell(1, input)
 			require.Error(t, err)
@@ -87,16 +88,25 @@ func TestShellReportsFailedReads(t *testing.T) {
 		output, err = runShell(1, countItems+";\n"+countItems+";")
 		require.Error(t, err)
 		require.Equal(t, "\n0\n2\n1\n", output, "the shell must continue after a failed SQL statement")
-		violation := findWrongOutput()
+		violation := findWrongOutput(".sha3sum")
 		t.Run("load by an argument", func(t *testing.T) {
 			knownbug.ExpectFailure(t, "after SELECT load_extension in an argument, a dot-command prints wrong output after a failed read", violation)
 		})
 
 		require.NoError(t, os.WriteFile(scriptPath, []byte(loadArguments[1]+"\n"), 0o600))
 		loadArguments, loadCommand = nil, ".read "+scriptPath
-		violation = findWrongOutput()
+		violation = findWrongOutput(".sha3sum")
 		t.Run("load by .read", func(t *testing.T) {
 			knownbug.ExpectFailure(t, "after SELECT load_extension in a file of .read, a dot-command prints wrong output after a failed read", violation)
+		})
+
+		const listTables = ".tables\n.print listed"
+		loadCommand, openCommand, schema = ".load "+extensionPath, "ATTACH 'file:"+mode+"?vfs=picket' AS other;", "other"
+		require.NoError(t, findWrongOutput(listTables))
+		loadCommand = "SELECT load_extension('" + extensionPath + "');"
+		violation = findWrongOutput(listTables)
+		t.Run("attach without .open", func(t *testing.T) {
+			knownbug.ExpectFailure(t, "after SELECT load_extension and no .open, a dot-command prints wrong output after a failed read", violation)
 		})
 	})
 }
