@@ -32,6 +32,18 @@ It keeps the first four lists, answers with the earliest that follows the reques
 The test of that fix failed with frequent anti-entropy passes: a peer copied the lost records before their holder had compared them. So did the catch-ups of members that restarted together with it.
 A member that has copied nothing yet now lists its disk's position, and each copier makes the same comparison for it. Making the holder refuse its lists was rejected, because after a power loss all members need each other's.
 
+## Databases that the snapshots lack
+
+The ends first omitted a name without a database, because a deletion and its purge leave the same state as a restore. The group's epoch floor tells them apart: it covers every LSN of a purged database,
+and a new one starts above it. So the floor is now the end of every name without a higher one, in one more element of the list. A moved log has an element that says that its end is unknown.
+
+The first version also gave the floor for logs that had moved into the group, so members refused each other after a power loss. Seeds 386 and 409 of `TestSeeds` showed that.
+
+Groups without a database now store their ends too. Failed opens of such a name can count as a continuation, as any open of an existing database does.
+The [false refusal](bug-holder-refused-for-its-own-commits.md#what-remains) can now also concern such a database.
+
+`TestReturningNodeReplacesNoDatabaseThatSnapshotsLack` was expected to fail. `TestReturningNodeAcceptsNameThatWasDeletedAndCreatedAgain` fails without the floor.
+
 ## Cost
 
 A voter keeps a hash and a number for each database that it had at its start, and a list of locks has one more integer for each. A restart of most members writes those to the commit log, in a new kind of entry; a rolling restart writes none. After a restart of most nodes, repair can start up to 3 s later. Nodes of release 0.3.0 list no ends.
@@ -40,7 +52,7 @@ A voter keeps a hash and a number for each database that it had at its start, an
 
 The comparison finds nothing in these cases:
 
-- The node's lost writes are only in shards, in moved logs, in databases that the snapshots lack, or in one record without a checkpoint. `TestKnownBugReturningNodeReplacesCommitsFromItsShards`, `TestKnownBugReturningNodeWithMovedLogHidesLaterCommit`, `TestKnownBugReturningNodeReplacesDatabaseThatSnapshotsLack` and `TestKnownBugReturningNodeWithOneRecordHidesLaterCommit` show them. In the second and the last, the log is no longer a chain.
+- The node's lost writes are only in shards, in moved logs, or in one record without a checkpoint. `TestKnownBugReturningNodeReplacesCommitsFromItsShards`, `TestKnownBugReturningNodeWithMovedLogHidesLaterCommit` and `TestKnownBugReturningNodeWithOneRecordHidesLaterCommit` show them. In the second and the last, the log is no longer a chain.
 - The other members have restarted again, and had full disks at the restore or had stored four lists before it. The node then only warns (`TestReturningHolderWarnsWithoutLogEnds`).
 - The node's catch-up takes more than 3 s, so that a peer's repair copies its shards.
 

@@ -96,7 +96,7 @@ func (n *Node) copyGroup(clusterMap *placement.Map, request wire.ListLocks, firs
 		return false, *err
 	}
 	if !isResuming {
-		n.recordStartEnds(clusterMap.Layout, row, states, countMissingVoters(row, firstPages) > 0 || hasEndsAfter(c.lists, request.DiskTick))
+		n.recordStartEnds(clusterMap.Layout, row, states, floors, countMissingVoters(row, firstPages) > 0 || hasEndsAfter(c.lists, request.DiskTick))
 	}
 	return !c.hasSkippedCopy.Load(), n.raiseFloors(row.Index, floors)
 }

@@ -42,14 +42,15 @@ func (n *Node) recordInitialCommits(layout placement.Layout, index placement.Gro
 //
 // Invariant: the members of a restart of a majority keep their log ends on disk until every member has voted. followsRestart
 // is false if enough sources have voted throughout the node's outage, so that nothing can have been lost in it.
-func (n *Node) recordStartEnds(layout placement.Layout, row *placement.Group, states []wire.LockState, followsRestart bool) {
+func (n *Node) recordStartEnds(layout placement.Layout, row *placement.Group, states []wire.LockState, floors wire.Floors, followsRestart bool) {
 	if n.isVoter(row.Index) {
 		return
 	}
 	isMoved := func(state wire.LockState) bool { return layout.GetLockGroup(state.Name) != row.Index }
 	// The node's own copy can count as a source.
-	states = slices.Concat(n.listHomeLocks(layout, row.Index).Locks, slices.DeleteFunc(states, isMoved))
-	g, ends := &n.groups[row.Index], catchup.NewLogEnds(row.Generation, commitlog.MergeStatesByName(states))
+	own := n.listHomeLocks(layout, row.Index)
+	states = slices.Concat(own.Locks, slices.DeleteFunc(states, isMoved))
+	g, ends := &n.groups[row.Index], catchup.NewLogEnds(row.Generation, commitlog.MergeStatesByName(states), wire.MergeFloors(floors, own.Floors))
 	g.mutex.Lock()
 	g.startEnds = ends
 	g.mutex.Unlock()

@@ -125,7 +125,10 @@ func (n *Node) listLocks(peer *transport.Peer, request *wire.ListLocks) (*wire.L
 		}
 		state := g.peekLease(database).getState(now)
 		state.ChunkLSN = database.GetChunkLSN()
-		state.StartLSN = ends.GetLSN(name)
+		// The ends of a group say nothing about a log that has moved into it.
+		if ends.Generation != 0 && n.clusterMap.Load().Layout.GetLockGroup(name) == request.Group {
+			state.StartLSN = ends.GetLSN(name)
+		}
 		list.Locks = append(list.Locks, *state)
 	}
 	return list, nil

@@ -10,7 +10,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -465,10 +464,43 @@ func TestMembersCopyNoLostCommitFromReturningNode(t *testing.T) {
 	}
 }
 
-// The log ends omit a name without a database, because a deletion and its purge leave the same state.
-func TestKnownBugReturningNodeReplacesDatabaseThatSnapshotsLack(t *testing.T) {
+// Both histories have created the database.
+func TestReturningNodeReplacesNoDatabaseThatSnapshotsLack(t *testing.T) {
+	for _, laterValues := range []string{"N", "abN", "abcdN"} {
+		runScenario(t, func(s *scenario) {
+			refusalCount := s.restoreWithoutA(func() { s.commitInNewProcess(laterValues) })
+			s.requireSuccess("value after A's return", s.checkValueOn('B', 'N'))
+			s.requireEqual("A refuses one start after another", refusalCount > 10, true)
+		})
+	}
+}
+
+func TestReturningNodeBringsBackDatabaseThatSnapshotsLack(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.restoreWithoutA(func() { s.commitInNewProcess("N") })
-		knownbug.ExpectFailure(t, "a returning node replaces later commits by lost ones", s.checkValueOnA())
+		s.requireEqual("refused starts", s.restoreWithoutA(func() {}), 0)
+		s.requireSuccess("value after A's return", s.checkValueOn('A', 'L'))
 	})
+}
+
+// The catch-ups after the restart find no database either, but nothing is lost. A purge needs every member, so A returns with an earlier disk.
+func TestReturningNodeAcceptsNameThatWasDeletedAndCreatedAgain(t *testing.T) {
+	for name, isPurged := range map[string]bool{"tombstone": false, "purged": true} {
+		t.Run(name, func(t *testing.T) {
+			runPurgeScenario(t, func(s *scenario) {
+				s.createSecrets()
+				if restoreDisk := s.copyDisks("A"); isPurged {
+					s.deleteOn(memberLetters)
+					s.waitForPurge()
+					restoreDisk()
+				} else {
+					s.getMember('A').shutDownMachine()
+					s.deleteOn(memberLetters)
+				}
+				s.restartMembers("BCDE")
+				creator := s.recreateOn("BCDE", 2)
+				s.requireEqual("refused starts", s.countRefusedStarts(s.getMember('A')), 0)
+				s.verifyOn("ABC", creator)
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
@@ -9,8 +10,14 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxStoredEndsCount bounds a LogEndsList.
-const maxStoredEndsCount = 4
+const (
+	// maxStoredEndsCount bounds a LogEndsList.
+	maxStoredEndsCount = 4
+	// otherNamesHash stands for every name without an element of its own.
+	otherNamesHash wire.NameHash = 0
+	// unknownEndLSN is the end of a log that continues in another group.
+	unknownEndLSN = math.MaxUint64
+)
 
 type logEnd struct {
 	name wire.NameHash
@@ -26,7 +33,7 @@ func (e *logEnd) CodeFields(c *codec.Codec) {
 // LogEnds is what a catch-up has found. It is immutable.
 type LogEnds struct {
 	Generation uint64
-	// ends has the last record of each database that exists, and whose log ends in its home group, in ascending order of the hashes.
+	// ends bounds the committed LSNs of each name, in ascending order of the hashes.
 	ends []logEnd
 }
 
@@ -36,12 +43,15 @@ func (e *LogEnds) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &e.ends)
 }
 
-// NewLogEnds takes the merged home states of sources that intersect every quorum before generation.
-func NewLogEnds(generation uint64, states []wire.LockState) LogEnds {
-	found := LogEnds{Generation: generation}
+// NewLogEnds takes the merged home states and floors of sources that intersect every quorum before generation.
+func NewLogEnds(generation uint64, states []wire.LockState, floors wire.Floors) LogEnds {
+	// The epoch floor covers every LSN of a purged database. 0 would be an unknown end.
+	purgedLSN := max(floors.Epoch, 1)
+	found := LogEnds{Generation: generation, ends: []logEnd{{otherNamesHash, purgedLSN}}}
 	for _, state := range states {
-		// The log of a name without a database can skip LSNs.
-		if state.Last.Exists && state.Last.Next == placement.HomeGroup {
+		if state.Last.Next != placement.HomeGroup {
+			found.ends = append(found.ends, logEnd{wire.HashName(state.Name), unknownEndLSN})
+		} else if state.Last.Exists || state.Last.LSN > purgedLSN {
 			found.ends = append(found.ends, logEnd{wire.HashName(state.Name), state.Last.LSN})
 		}
 	}
@@ -50,16 +60,20 @@ func NewLogEnds(generation uint64, states []wire.LockState) LogEnds {
 	return found
 }
 
-// GetLSN returns the end of the log of name, or 0 if it is unknown.
+// GetLSN returns the end of the log of name, or 0 if it is unknown. The group must be the home of name.
 func (e LogEnds) GetLSN(name string) uint64 {
 	if len(e.ends) == 0 {
 		return 0
 	}
-	index, isFound := slices.BinarySearchFunc(e.ends, wire.HashName(name), func(end logEnd, hash wire.NameHash) int { return cmp.Compare(end.name, hash) })
-	if !isFound {
-		return 0
+	for _, hash := range []wire.NameHash{wire.HashName(name), otherNamesHash} {
+		index, isFound := slices.BinarySearchFunc(e.ends, hash, func(end logEnd, hash wire.NameHash) int { return cmp.Compare(end.name, hash) })
+		if isFound && e.ends[index].lsn == unknownEndLSN {
+			break
+		} else if isFound {
+			return e.ends[index].lsn
+		}
 	}
-	return e.ends[index].lsn
+	return 0
 }
 
 // LogEndsList has the results of several catch-ups in one group, by ascending generation. It is immutable.
@@ -67,7 +81,7 @@ type LogEndsList []LogEnds
 
 // AppendEnds returns l with ends, unless l is full or has that generation. The earliest ends are the lowest bounds, so they stay.
 func (l LogEndsList) AppendEnds(ends LogEnds) LogEndsList {
-	if len(ends.ends) == 0 || len(l) >= maxStoredEndsCount || len(l) > 0 && l[len(l)-1].Generation >= ends.Generation {
+	if len(l) >= maxStoredEndsCount || len(l) > 0 && l[len(l)-1].Generation >= ends.Generation {
 		return l
 	}
 	return append(slices.Clip(l), ends)

@@ -12,7 +12,7 @@ import (
 )
 
 func createLogEnds(generation uint64) catchup.LogEndsList {
-	return catchup.LogEndsList{catchup.NewLogEnds(generation, []wire.LockState{{Name: "a", Last: wire.Position{LSN: 3, Exists: true}}})}
+	return catchup.LogEndsList{catchup.NewLogEnds(generation, []wire.LockState{{Name: "a", Last: wire.Position{LSN: 3, Exists: true}}}, wire.Floors{})}
 }
 
 func TestLogEndsSurviveCompactionAndEndWithTheirGroup(t *testing.T) {
