@@ -19,6 +19,8 @@ type lease struct {
 	emptyLog acceptor.EmptyLog
 	// released is closed by the next release. It is nil unless a wire.HandoverAwait has waited for that.
 	released chan struct{}
+	// renewedLSN is the highest commit that a renewal of renewedEpoch has named.
+	renewedEpoch, renewedLSN uint64
 }
 
 // findLease returns the lease of the voter's database, or nil if the node has no lock object for it.
@@ -156,8 +158,12 @@ func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.Rene
 	for index := range request.Claims {
 		_, isUnverified := slices.BinarySearch(request.UnverifiedIndexes, uint32(index))
 		mayAdopt := !isUnverified && (request.BootID == 0 || request.BootID == n.bootID)
-		checkpointLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index], mayAdopt)
-		result.Statuses[index], result.CheckpointLSNs[index] = wire.GetStatus(err), checkpointLSN
+		var ownerLSN uint64
+		if index < len(request.CommittedLSNs) {
+			ownerLSN = request.CommittedLSNs[index]
+		}
+		committedLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index], ownerLSN, mayAdopt)
+		result.Statuses[index], result.CheckpointLSNs[index] = wire.GetStatus(err), committedLSN
 		if hasHandoverRequest {
 			result.HandoverIndexes = append(result.HandoverIndexes, uint32(index))
 		}
@@ -187,7 +193,8 @@ func (n *Node) findLastPosition(claim *wire.Claim) wire.Position {
 	return wire.Position{}
 }
 
-func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, mayAdopt bool) (checkpointLSN uint64, hasHandoverRequest bool, err error) {
+// renewLease takes the last commit of the sender, and returns an element of wire.RenewResult.CheckpointLSNs.
+func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, ownerLSN uint64, mayAdopt bool) (committedLSN uint64, hasHandoverRequest bool, err error) {
 	if err := authorizeName(peer, claim.Name); err != nil {
 		return 0, false, err
 	}
@@ -204,8 +211,11 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, mayAdopt bool
 		return 0, false, err
 	}
 	l.RenewUntil(v.now + v.leaseDuration)
+	if l.renewedEpoch != claim.Epoch || l.renewedLSN < ownerLSN {
+		l.renewedEpoch, l.renewedLSN = claim.Epoch, ownerLSN
+	}
 	_, checkpoint, _ := l.database.GetState()
-	return checkpoint.LSN, l.HasHandoverRequest(claim.Epoch, v.now), nil
+	return max(checkpoint.LSN, l.renewedLSN), l.HasHandoverRequest(claim.Epoch, v.now), nil
 }
 
 func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {

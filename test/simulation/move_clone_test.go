@@ -78,3 +78,19 @@ func TestRegressionRecordOfCloneEndsReads(t *testing.T) {
 		})
 	}
 }
+
+// The idle copy gets no answer from a holder of the clone's record, but the clone has named that commit in a renewal.
+func TestRenewalOfCloneEndsReads(t *testing.T) {
+	runMoveScenario(t, func(s *moveScenario) {
+		renewRequest := captureRequest[wire.Renew](s.scenario)
+		idle := s.openMovedOwner(memberLetters)
+		time.Sleep(checkpointDelay)
+		s.requireSuccess("lease before the clone's renewal", idle.checkLease())
+		own, cloneLSN := renewRequest.Load().Claims[0], idle.volume.GetStatus().LSN+1
+		s.sendAsClone(homeOffset, own, func(guard wire.Guard) wire.Message {
+			return &wire.Renew{Claims: []wire.Claim{guard.Claim}, CommittedLSNs: []uint64{cloneLSN}}
+		})
+		time.Sleep(s.Lease / 2)
+		s.requireError("lease after the clone's renewal", idle.checkLease(), quorum.ErrFailed)
+	})
+}

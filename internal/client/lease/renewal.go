@@ -248,13 +248,13 @@ func (l *Lease) checkNoCloneRecord(last wire.Position) {
 	}
 }
 
-// checkNoCloneCheckpoint fails the lease if a clone of the process has stored a checkpoint beyond the owner's log.
+// checkNoCloneCheckpoint fails the lease if a clone of the process has stored a checkpoint, or named a commit in a renewal, beyond the owner's log.
 // Outside the home group no conflict would stop the owner's next record, once the members have forgotten the log.
 func (l *Lease) checkNoCloneCheckpoint(checkpointLSN uint64) {
 	if !l.state.Load().knowsLogEnd {
 		return
 	}
 	if committed, _ := l.log.GetPositions(); checkpointLSN > committed.LSN {
-		l.setFailure(fmt.Errorf("a clone of this process has stored a checkpoint at LSN %d, above the last commit at LSN %d", checkpointLSN, committed.LSN))
+		l.setFailure(fmt.Errorf("a clone of this process has committed LSN %d, above the last commit at LSN %d", checkpointLSN, committed.LSN))
 	}
 }

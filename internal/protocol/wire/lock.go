@@ -239,6 +239,7 @@ func (*Renew) GetType() Type { return 14 }
 type RenewResult struct {
 	Statuses []Status
 	// CheckpointLSNs has the member's checkpoint for each claim that it has granted, and 0 for the others.
+	// A higher element of Renew.CommittedLSNs that the member has received under the claim's epoch replaces the checkpoint.
 	CheckpointLSNs []uint64
 	// HandoverIndexes lists the claims whose owner is asked for a Handover.
 	HandoverIndexes []uint32
