@@ -13,4 +13,12 @@ and the second must have been rebuilt or lost its table meanwhile. These runs, e
 **Why it stays.** The replica gets the same page whether the block is unchanged, or has a change that keeps its checksum. Keeping the block would return older rows in the second case.
 Staying behind would keep bytes that no read can use, and leave every later change of the shard with two copies. A fix needs each block's original stamp in a transfer, and so in the shard log, which has one stamp for each entry.
 
+**Attempt.** Keeping the replica's block if it has the expected checksum was built. It passes the test below, and fails `TestOlderBlockDoesNotStandInForOneThatThePeerHasLost` with a read of older rows, so it was undone.
+
+**No fix exists in this format.** Take one history in which the block is unchanged, and one in which a commit has changed it and kept its checksum. Once both peers have been rebuilt and have lost the block, and the hints lack that commit,
+every replica has the same block, checksum and stamp in both. A rule that serves the block in the first history so serves older rows in the second.
+Bytes that are kept under a cleared checksum become valid with a later delta, in both histories. A copy in a separate file would be outside the erasure of deleted rows, and no command could read it.
+
+**Cost.** None, because nothing has changed. The bug costs one block for each that both peers have lost, and reads of it fail.
+
 **Test.** `TestKnownBugCatchUpDiscardsUnchangedBlockThatThePeerHasLost`.

@@ -8,4 +8,6 @@
 
 **Why it stays.** No fix was built. A map from restored monitors could send a new client to the history that the operator then discards.
 
+**Cost.** None, because nothing has changed. The bug keeps such a client from every database until the operator stops that node or updates `nodes`.
+
 **Test.** `TestKnownBugConflictStopsAClientThatKnowsOnlyMonitors`.

@@ -6,6 +6,10 @@
 
 **Cause.** The [baseline](rebuilds.md) is the median of up to 16 windows, and so about 22 s old. Repair takes any rise of a quarter since then for its own effect.
 
-**Why it stays.** No fix was built. The first version used the latest pauses, and passed this test. But queues that repair had built outlasted those pauses, so it raised its share on a saturated node. Repair keeps its documented minimum.
+**Why it stays.** The first version used the latest pauses, and passed this test. But queues that repair had built outlasted those pauses, so it raised its share on a saturated node. Repair keeps its documented minimum.
+
+**Attempt.** Keeping only the last two windows while the share is at its minimum gave 0.28 pages in that test, which expects more than 4: the baseline ages again as soon as the share rises. It was undone.
+
+**Cost.** None, because nothing has changed. The bug keeps repair at an eighth of the time, with one page in progress, while the latency rises.
 
 **Test.** `TestKnownBugRisingLatencyKeepsRepairSlow`.
