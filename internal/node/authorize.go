@@ -47,7 +47,7 @@ func authorizeRequest(peer *transport.Peer, request wire.Message) error {
 // That excludes wire.ReportCorruption, because a replica counts a reported block as lost without reading it.
 func isReadOnlyRequest(request wire.Message) bool {
 	switch request.(type) {
-	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots, *wire.ListVersions,
+	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots, *wire.ListVersions, *wire.ListBackupServices,
 		*wire.Probe, *wire.ProbeLog, *wire.ReadLog, *wire.ConfirmRecord, *wire.FinishTakeover,
 		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks, *wire.ListChecksums:
 		return true

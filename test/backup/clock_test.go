@@ -2,6 +2,7 @@ package backup
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -68,6 +69,20 @@ func TestUnconfirmedClockExpiresNothing(t *testing.T) {
 	running.waitForMetric("failures", func(count float64) bool { return count >= 1 })
 	require.Subset(t, s.listObjects(), objects)
 	s.runBackup("prune", "--retain", "1us")
+	require.NotSubset(t, s.listObjects(), objects)
+}
+
+func TestReadOnlyCertificateExpiresRestorePoints(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.MustRunPicket("cluster", "add-client", "--dir", s.Directory, "reader", "--read-only")
+	configPath := filepath.Join(s.Directory, "reader.json")
+	for _, statement := range []string{createTable, insertRows(1)} {
+		s.executeAndClose("orders", statement)
+		s.runBackup("create", "--full", "--config", configPath)
+	}
+	objects := s.listObjects()
+	s.runBackup("prune", "--retain", "1us", "--config", configPath)
 	require.NotSubset(t, s.listObjects(), objects)
 }
 

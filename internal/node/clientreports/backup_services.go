@@ -75,6 +75,9 @@ func (b *BackupServices) ListServices(peer *transport.Peer, now time.Duration) *
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	list := &wire.BackupServiceList{}
+	if peer.IsReadOnly {
+		return list // It has no commits to forward, and asks only for wire.BackupServiceList.Time.
+	}
 	for _, known := range b.announcements {
 		if known.isListed(now) && peer.CanAccessSome(known.NamePrefix) {
 			if known.isRevoked() {

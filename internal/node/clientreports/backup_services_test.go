@@ -23,6 +23,7 @@ func TestBackupServicesExpireAndStayWithinTheirTenant(t *testing.T) {
 	service.Identity = shop.GetURI().String()
 	require.Equal(t, []wire.BackupService{service}, table.ListServices(shop, wire.AnnouncementLifetime).Services)
 	require.Empty(t, table.ListServices(blog, time.Second).Services)
+	require.Empty(t, table.ListServices(&transport.Peer{Role: transport.RoleClient, IsReadOnly: true}, time.Second).Services)
 	require.True(t, table.HasService(wire.AnnouncementLifetime))
 	require.False(t, table.HasService(time.Minute))
 	require.Empty(t, table.ListServices(shop, time.Minute).Services)
