@@ -160,6 +160,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The backup service ignored a repaired database for minutes](bug-backup-waits-after-repair.md)
 - [A damaged download made a writer delete the only restore point](bug-backup-writer-deletes-its-manifest.md)
 - [A wrong clock expired restore points](bug-backup-wrong-clock.md)
+- [A prune with a read-only certificate expired nothing](bug-read-only-prune.md)
 - [One bad sector kept deleted rows in a node's log](bug-bad-sector-blocks-erasure.md)
 - [One bad sector kept a node from starting](bug-bad-sector-prevents-start.md)
 - [One bad sector in a table page filled a node's disk](bug-bad-table-sector-fills-disk.md)
@@ -302,6 +303,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Node.js crashed or kept a worker that was terminated within an open](bug-node-worker-termination.md)
 - [One member's error was taken for the group's](bug-one-members-error-taken-for-the-group.md)
 - [Three members in one rack committed nothing](bug-one-rack-commits-nothing.md)
+- [The status permitted no restart beside clients of 0.3.0](bug-upgrade-stays-degraded.md)
 - [An open at the end of a handover gave `SQLITE_CANTOPEN`](bug-open-beside-handover-cannot-open.md)
 - [After a failed delete, an open database was called missing](bug-open-database-called-missing.md)
 - [An open failed just after the search of an earlier release's loss](bug-open-fails-after-loss-search.md)

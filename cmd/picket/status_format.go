@@ -35,6 +35,9 @@ func explainHealth(cluster *status.Cluster) string {
 		return fmt.Sprintf("%d of %d groups could lose data with one zone; every database is available", groups.Degraded, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Verifying && cluster.AreMonitorsHealthy():
 		return "restarted nodes are verifying their blocks; another node may restart, but no disk may be replaced"
+	case groups.ColocatedCommits > 0 && groups.Degraded == groups.Verifying+groups.ColocatedCommits && cluster.AreMonitorsHealthy():
+		return fmt.Sprintf("%d of %d groups have commits with all three copies in one zone, rack or host, as clients of release 0.3.0 store them; "+
+			"another node may restart, but no disk may be replaced", groups.ColocatedCommits, groups.Total)
 	case groups.Degraded > 0 && groups.Degraded == groups.Unsearched:
 		return fmt.Sprintf("%d of %d groups have had a loss; stop no node until the monitors have searched them for lost commits, except to upgrade it", groups.Degraded, groups.Total)
 	case groups.Degraded > 0:

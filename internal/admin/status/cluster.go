@@ -104,6 +104,8 @@ type GroupSummary struct {
 	Unverified int `json:"unverified"`
 	// Verifying counts the groups that are degraded only because a holder has Node.UnverifiedSize.
 	Verifying int `json:"verifying"`
+	// ColocatedCommits counts the groups that would be healthy, rebalancing or verifying without their wire.Finding.ColocatedLogCount.
+	ColocatedCommits int `json:"colocated_commits"`
 	// Unsearched counts the groups that wait for the recovery that follows a loss of an earlier release.
 	Unsearched int `json:"unsearched"`
 	// FirstOpenBlocked counts those that are unavailable only because a node has Node.BlocksFirstOpens.

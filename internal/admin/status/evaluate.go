@@ -145,8 +145,11 @@ func (c *Cluster) addGroup(group *placement.Group, reports Reports, audit *wire.
 	case group.IsUnsearched() && slices.ContainsFunc(c.Nodes, func(node Node) bool { return node.BlocksFirstOpens }):
 		c.Groups.Unavailable++
 		c.Groups.FirstOpenBlocked++
-	case hasFinding || isImpaired || isMemberMissing || isColocated || group.IsUnsearched() || !c.copyRule.HasAllShardCopies(group, completeHolders):
+	case !finding.HasThreeCopies() || isImpaired || isMemberMissing || isColocated || group.IsUnsearched() || !c.copyRule.HasAllShardCopies(group, completeHolders):
 		c.Groups.Degraded++
+	case hasFinding:
+		c.Groups.Degraded++
+		c.Groups.ColocatedCommits++
 	case slices.ContainsFunc(group.ListShardHolders(), func(holder placement.NodeID) bool { return c.Nodes[holder-1].UnverifiedSize > 0 }):
 		c.Groups.Degraded++
 		c.Groups.Verifying++

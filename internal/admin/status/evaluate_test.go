@@ -100,6 +100,16 @@ func TestEvaluate(t *testing.T) {
 		{"migrated loss", 5, func(s *scenario) { s.group.LossCount, s.group.IsLossMigrated = 1, true }, NodeUp, Healthy, GroupSummary{Healthy: 1}},
 		{"no audit", 5, func(s *scenario) { s.audit = nil }, NodeUp, Degraded, GroupSummary{Degraded: 1, Unverified: 1}},
 		{"a log lacks a copy", 5, func(s *scenario) { s.audit.Findings = []wire.Finding{{LogCount: 1}} }, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"a log has three copies in one rack", 5, func(s *scenario) {
+			s.audit.Findings = []wire.Finding{{LogCount: 1, ColocatedLogCount: 1}}
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1, ColocatedCommits: 1}},
+		{"a log has three copies in one rack, and another has two", 5, func(s *scenario) {
+			s.audit.Findings = []wire.Finding{{LogCount: 2, ColocatedLogCount: 1}}
+		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},
+		{"a log has three copies in one rack, and a node is down", 5, func(s *scenario) {
+			s.audit.Findings = []wire.Finding{{LogCount: 1, ColocatedLogCount: 1}}
+			delete(s.reports, 3)
+		}, NodeDown, Degraded, GroupSummary{Degraded: 1}},
 		{"shards cannot grow", 5, func(s *scenario) {
 			s.reports[3].DiskCapacity, s.reports[3].DiskAvailable = 1000, 50
 		}, NodeUp, Degraded, GroupSummary{Degraded: 1}},

@@ -262,3 +262,23 @@ func TestTrimOnSomeMembersHidesNoMissingChunk(t *testing.T) {
 		})
 	}
 }
+
+// A client of release 0.3.0 commits on the three fastest members.
+func TestCopiesInOneRackAreDistinguishedFromMissingCopies(t *testing.T) {
+	for lastRecordCopyCount, expected := range map[int]wire.Finding{3: {LogCount: 1, ColocatedLogCount: 1}, 2: {LogCount: 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 5, placement.Layout{GroupCount: 1, StripeBlockCount: 1, ShardCount: 1})
+			for index, member := range c.clusterMap.Groups[0].Members {
+				c.clusterMap.GetNode(member.Node).Rack = string("aaabc"[index])
+			}
+			c.addDatabase("orders")
+			for _, member := range c.members[0][:lastRecordCopyCount] {
+				member.addRecords(checkpointLSN+6, 1, 2)
+			}
+			c.members[0][2].requirements.Logs[0].LastLSN = checkpointLSN + 6
+			result := audit.Run(t.Context(), c, c.getMap)
+			require.Equal(t, []wire.Finding{expected}, result.Report.Findings)
+			require.Len(t, result.Repairs, placement.MaxMemberCount-lastRecordCopyCount)
+		})
+	}
+}

@@ -30,7 +30,7 @@ type groupAudit struct {
 func (a *groupAudit) countCopies(clusterMap *placement.Map, rule *placement.CopyRule, stored inventories, moved map[wire.NameHash]logCopies) bool {
 	group := clusterMap.Groups[a.finding.Group]
 	a.damagedDatabases, a.laggingNodes = nil, map[placement.NodeID][]wire.NameHash{}
-	a.finding.LacksIntactReplica, a.finding.LacksCurrentReplica = false, false
+	a.finding.LacksIntactReplica, a.finding.LacksCurrentReplica, a.finding.ColocatedLogCount = false, false, 0
 	a.finding.ShardCount, a.finding.LogCount = a.countDeficientShards(clusterMap, rule, group, stored), a.countDeficientLogs(rule, group, stored, moved)
 	a.finding.IsUnverified = !a.hasMajority
 	for _, member := range group.Members {
@@ -117,11 +117,17 @@ func (a *groupAudit) countDeficientLogs(rule *placement.CopyRule, group *placeme
 		}
 		return min(len(nodes), placement.ReplicaCount-1)
 	}
+	countNodes := func(nodes []placement.NodeID) int { return len(nodes) }
 	for _, required := range a.logs {
 		copies := copiesByDatabase[required.database]
 		copyCount, completeNodes := copies.findFewestCopies(required, moved[required.database], countCommitCopies(group), countCopies)
 		if copyCount < placement.ReplicaCount {
 			count++
+			if nodeCount, nodes := copies.findFewestCopies(required, moved[required.database], countCommitCopies(group), countNodes); nodeCount < placement.ReplicaCount {
+				completeNodes = nodes // The recheck must read the node to which a third copy is in flight.
+			} else {
+				a.finding.ColocatedLogCount++
+			}
 			isComplete := func(node placement.NodeID) bool { return slices.Contains(completeNodes, node) }
 			a.addLaggingNodes(slices.DeleteFunc(slices.Clone(members), isComplete), required.database)
 		}

@@ -69,6 +69,8 @@ type Finding struct {
 	LacksCurrentReplica bool
 	// ShardCount and LogCount count the shards and logs with fewer than three current, intact copies.
 	ShardCount, LogCount uint32
+	// ColocatedLogCount is the part of LogCount that has three copies, but in one zone, rack or host. Clients of release 0.3.0 commit so.
+	ColocatedLogCount uint32
 }
 
 // CodeFields implements codec.Value.
@@ -80,6 +82,14 @@ func (f *Finding) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &f.ShardCount)
 	codec.CodeInteger(c, &f.LogCount)
 	codec.CodeBool(c, &f.LacksCurrentReplica)
+	if c.HasVersion(version5) {
+		codec.CodeInteger(c, &f.ColocatedLogCount)
+	}
+}
+
+// HasThreeCopies reports whether all data of the group has three copies, wherever they are.
+func (f *Finding) HasThreeCopies() bool {
+	return *f == Finding{Group: f.Group, LogCount: f.ColocatedLogCount, ColocatedLogCount: f.ColocatedLogCount}
 }
 
 func init() {
