@@ -165,6 +165,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One bad sector kept a node from starting](bug-bad-sector-prevents-start.md)
 - [One bad sector in a table page filled a node's disk](bug-bad-table-sector-fills-disk.md)
 - [The benchmark could not verify a pool after an outage](bug-benchmark-cannot-verify-pools.md)
+- [A new member took a restarted node for one that had never voted](bug-blank-answer-of-later-process.md)
 - [The benchmark's verification failed correct pools](bug-benchmark-fails-correct-pools.md)
 - [Chosen rows made a block unreadable after a crash](bug-block-of-uncertain-version.md)
 - [After one SQLITE_BUSY, later writes succeeded and were never stored](bug-blocked-write-defers-commits.md)

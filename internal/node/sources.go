@@ -33,7 +33,7 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	var answers catchup.Answers
 	for quorum.AwaitsAnswer(answers, awaitsAll) && collector.ReceiveResponse(ctx) == nil {
 		n.excludeOldSources(collector)
-		answers = classifyResponses(collector)
+		answers = classifyResponses(clusterMap, collector)
 	}
 	selected := quorum.SelectSources(answers)
 	var awaited []placement.NodeID
@@ -52,13 +52,14 @@ func (n *Node) chooseSources(clusterMap *placement.Map, request *wire.ListLocks,
 	return sources, isResuming, err
 }
 
-func classifyResponses(collector *fanout.Collector) catchup.Answers {
+// classifyResponses takes a node for blank only from the process in clusterMap, whose registration shows whether it can have voted.
+func classifyResponses(clusterMap *placement.Map, collector *fanout.Collector) catchup.Answers {
 	answers := catchup.Answers{}
 	for _, response := range slices.Concat(collector.Successes, collector.Failures) {
 		switch {
-		case errors.Is(response.Err, wire.StatusBlank):
+		case errors.Is(response.Err, wire.StatusBlank) && response.Reply.Clock.BootID == clusterMap.GetNode(response.Node).BootID:
 			answers[response.Node] = catchup.Blank
-		case errors.Is(response.Err, wire.StatusNotReady):
+		case errors.Is(response.Err, wire.StatusBlank), errors.Is(response.Err, wire.StatusNotReady):
 			answers[response.Node] = catchup.NotReady
 		case response.Err != nil:
 			answers[response.Node] = catchup.Failed
