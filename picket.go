@@ -170,10 +170,6 @@ type Conn struct {
 	hasFailedBatch bool
 	// hasFailedCall says that a call has failed in the open transaction, if there is one.
 	hasFailedCall bool
-	// hasContinuedTransaction says that the last call has started within a transaction.
-	hasContinuedTransaction bool
-	// hasLentTransaction lasts from the Close of an sql.Conn in such a transaction to the next call.
-	hasLentTransaction bool
 	// wasBorrowedInTransaction says that a transaction was open when the pool last lent the connection.
 	wasBorrowedInTransaction bool
 	// expectsRollback lasts from the driver's rollback of that transaction to the next call, which may be the program's.
@@ -200,7 +196,7 @@ func (c *Conn) IsValid() bool {
 	if c.isClosed() || c.database != nil && c.database.GetFailure() != nil || !c.SQLiteConn.IsValid() {
 		return false
 	}
-	c.markAbandonedTransaction()
+	c.hasFailedBatch = c.hasFailedBatch || c.hasAbandonedTransaction()
 	c.endFailedBatch()
 	if c.hasFailedTransaction = c.hasFailedTransaction && !c.AutoCommit(); c.hasFailedTransaction {
 		return false

@@ -33,7 +33,7 @@ var errBatchInterrupted = addResultCode(errors.New("picket: the context has ende
 
 // QueryContext implements driver.QueryerContext. Outside a transaction, it commits a write before it returns its rows.
 func (c *Conn) QueryContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Rows, error) {
-	return runCall(c, query, func() (driver.Rows, error) { return c.queryBatch(ctx, query, arguments) })
+	return runCall(c, c.expectsRollback && startsWithRollback(query), func() (driver.Rows, error) { return c.queryBatch(ctx, query, arguments) })
 }
 
 func (c *Conn) queryBatch(ctx context.Context, query string, arguments []driver.NamedValue) (rows driver.Rows, err error) {
@@ -104,7 +104,7 @@ func (s *statement) queryAfterCommit(ctx context.Context, arguments []driver.Nam
 }
 
 func (s *statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (driver.Rows, error) {
-	return runCall(s.connection, s.query, func() (driver.Rows, error) { return s.queryStatement(ctx, arguments) })
+	return runCall(s.connection, s.isRollback, func() (driver.Rows, error) { return s.queryStatement(ctx, arguments) })
 }
 
 func (s *statement) queryStatement(ctx context.Context, arguments []driver.NamedValue) (rows driver.Rows, err error) {

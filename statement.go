@@ -13,9 +13,9 @@ import (
 type statement struct {
 	*sqlite3.SQLiteStmt
 	connection *Conn
-	query      string
 	isRelease  bool
 	isCommit   bool
+	isRollback bool
 }
 
 func (s *statement) mayCommit() bool { return s.isCommit || s.isRelease || !s.Readonly() }
@@ -26,7 +26,7 @@ func (s *statement) Close() error {
 }
 
 func (s *statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
-	return runCall(s.connection, s.query, func() (driver.Result, error) { return s.executeStatement(ctx, arguments) })
+	return runCall(s.connection, s.isRollback, func() (driver.Result, error) { return s.executeStatement(ctx, arguments) })
 }
 
 func (s *statement) executeStatement(ctx context.Context, arguments []driver.NamedValue) (result driver.Result, err error) {
@@ -39,7 +39,7 @@ func (s *statement) executeStatement(ctx context.Context, arguments []driver.Nam
 
 // ExecContext implements driver.ExecerContext.
 func (c *Conn) ExecContext(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
-	return runCall(c, query, func() (driver.Result, error) { return c.executeBatch(ctx, query, arguments) })
+	return runCall(c, c.expectsRollback && startsWithRollback(query), func() (driver.Result, error) { return c.executeBatch(ctx, query, arguments) })
 }
 
 func (c *Conn) executeBatch(ctx context.Context, query string, arguments []driver.NamedValue) (driver.Result, error) {
@@ -97,7 +97,7 @@ func (c *Conn) prepareStatement(ctx context.Context, query string) (*statement, 
 	if err != nil {
 		return nil, err
 	}
-	return &statement{prepared.(*sqlite3.SQLiteStmt), c, query, startsWithRelease(query), startsWithCommit(query)}, nil
+	return &statement{prepared.(*sqlite3.SQLiteStmt), c, startsWithRelease(query), startsWithCommit(query), startsWithRollback(query)}, nil
 }
 
 func (c *Conn) closeStatements() (err error) {

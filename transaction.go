@@ -14,13 +14,9 @@ import (
 //   - A transaction that a failed call has begun ends before the pool reuses its connection, and after SQLITE_IOERR
 //     at once. A ROLLBACK directly after that still succeeds. The holder of an sql.Conn can continue it, as on a local file.
 //   - A transaction that the holder of an sql.Conn has begun ends with that sql.Conn, if a call has failed in it.
-//     After any other call in it, the next borrower can only end it: another statement rolls it back, and fails.
 //   - If an error has rolled back the transaction of an sql.Tx, its statements and its Commit fail.
 
 var errTransactionAborted = errors.New("picket: an earlier error has rolled back the transaction, expected Rollback")
-
-var errTransactionLent = addResultCode(errors.New("picket: the statement has not run, and a transaction is rolled back: "+
-	"an earlier sql.Conn was closed in it, expected COMMIT or ROLLBACK before Close"), int(sqlite3.ErrAbortRollback))
 
 // transaction is the driver.Tx of a Conn.
 type transaction struct {
@@ -34,7 +30,7 @@ type transaction struct {
 
 // BeginTx implements driver.ConnBeginTx.
 func (c *Conn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
-	begun, err := runCall(c, "BEGIN", func() (driver.Tx, error) {
+	begun, err := runCall(c, false, func() (driver.Tx, error) {
 		if err := c.endFailedTransaction(); err != nil {
 			return nil, err
 		}
@@ -83,19 +79,16 @@ func (t *transaction) Rollback() error {
 	return t.Tx.Rollback()
 }
 
-// runCall calls run, which executes the statements of one call of database/sql. query is their text.
-func runCall[Result any](c *Conn, query string, run func() (Result, error)) (result Result, err error) {
+// runCall calls run, which executes the statements of one call of database/sql. isRollback says that the first is a ROLLBACK.
+func runCall[Result any](c *Conn, isRollback bool, run func() (Result, error)) (result Result, err error) {
 	if c.transaction.isAborted() {
 		return result, c.transaction.getAbortError()
 	}
-	if err := c.checkLentTransaction(query); err != nil {
-		return result, err
-	}
 	wasAutoCommit, hasSucceeded := c.AutoCommit(), false
-	if wasAutoCommit && c.expectsRollback && startsWithRollback(query) {
+	if isRollback && wasAutoCommit && c.expectsRollback {
 		_, _ = c.Exec("BEGIN", nil) // After a failure, the ROLLBACK fails too.
 	}
-	c.expectsRollback, c.hasContinuedTransaction = false, !wasAutoCommit
+	c.expectsRollback = false
 	c.hasFailedBatch = c.hasFailedBatch && !wasAutoCommit
 	defer func() { // The pool also reuses the connection after the panic of a callback.
 		c.hasFailedBatch = c.hasFailedBatch || wasAutoCommit && !hasSucceeded
@@ -124,23 +117,10 @@ func (t *transaction) recordSuccess() {
 	}
 }
 
-// markAbandonedTransaction has an effect if the Close of an sql.Conn is returning c to the pool in a transaction that its holder
-// has begun, and in which a call has failed or followed. A program with one connection can continue any other transaction.
-func (c *Conn) markAbandonedTransaction() {
-	if (c.hasFailedCall || c.hasContinuedTransaction) && !c.wasBorrowedInTransaction && !c.AutoCommit() && isCalledByMethod(".(*Conn).Close") {
-		c.hasFailedBatch, c.hasLentTransaction = c.hasFailedBatch || c.hasFailedCall, !c.hasFailedCall
-	}
-}
-
-// checkLentTransaction precedes each call. It refuses query if that could be meant for either the open transaction or none.
-func (c *Conn) checkLentTransaction(query string) error {
-	isLent := c.hasLentTransaction && !c.AutoCommit()
-	if c.hasLentTransaction = false; !isLent || startsWithCommit(query) || startsWithRelease(query) || startsWithRollback(query) {
-		return nil
-	}
-	c.hasFailedBatch = true
-	c.endFailedBatch()
-	return errTransactionLent
+// hasAbandonedTransaction reports whether the Close of an sql.Conn is returning c to the pool in a transaction that its
+// holder has begun, and in which a call has failed. A program with one connection can continue any other transaction.
+func (c *Conn) hasAbandonedTransaction() bool {
+	return c.hasFailedCall && !c.wasBorrowedInTransaction && !c.AutoCommit() && isCalledByMethod(".(*Conn).Close")
 }
 
 // endFailedBatch leaves hasFailedTransaction set if the rollback fails. The next statement then repeats the attempt.

@@ -19,12 +19,9 @@ A transaction does not outlast the user who has begun it. [An earlier attempt](b
 | PHP | The server module's `deactivate`, which follows the destructors of a request |
 | Django | The signal `request_finished` of a `WSGIHandler`, unless the transaction was open at its `request_started`. The extension connects to them before the first `BEGIN`, `SAVEPOINT` or script |
 | HikariCP | The borrower's proxy is closed. The extension takes it from the stack when the transaction begins, and checks it before each preparation |
-| Go | The pool calls `IsValid` within the `Close` of an `sql.Conn`, and a call has failed or followed in the transaction |
+| Go | The pool calls `IsValid` within the `Close` of an `sql.Conn`, and a call has failed in the transaction |
 
 The end of a PDO object was rejected as the sign: a function can create one for each statement of a transaction. The test does that.
-
-An `sql.Conn` without a failed call may be left for the next one to commit, as `TestHeldConnectionContinuesFailedBatch` does. A rollback at its `Close` broke that, and was undone. So the next call decides.
-`COMMIT`, `RELEASE` and `ROLLBACK` run. Any other statement can be meant for that transaction or for none, so the driver rolls back and refuses it. Running it after the rollback could store the second half of a transaction.
 
 ## Faults of the first version
 
@@ -40,19 +37,24 @@ A second model found faults in the second version, which rolled back at each sig
 - A third model then lost half of a transaction if a view closed the response of a subrequest late or twice. Signals within a running request are now ignored. A request without `request_finished` gets no rollback.
 - A subclass of `WSGIHandler` got no rollback, and `connections.all()` loaded the backends of unused aliases. In Go, a failed `PrepareContext` did not count as a failed call.
 
+## A fix that was undone
+
+If an `sql.Conn` was closed in its transaction after a second call, the driver let the next borrower end that transaction, and otherwise rolled it back and refused the statement.
+A model that tested it stored half of a transaction in six of six settings. A pool of one connection continued the transaction, a health check got the refusal, and the later writes committed alone.
+Refusing those too would need the end of a transaction that, in the faulty program, nobody ends.
+
 ## What remains
 
 In the first two cases, a correct program and a faulty one make the same calls up to the return of the later write. One needs that write to join the transaction, and the other needs it committed.
 
-- A borrower of HikariCP runs only `BEGIN`, or a Go program runs it on the `sql.DB`, or as the last call of an `sql.Conn`. So does a program that has one connection, and borrows it for each statement.
-  A refusal would fail every transaction of that program. The manual of release 0.3.0 lists no such difference from a local file, and that release's own tests run `BEGIN` on an `sql.DB`.
-  If `BEGIN` itself were refused, a program that ignores its error would store each later write alone.
+- A borrower of HikariCP runs only `BEGIN`, or a Go program runs it on the `sql.DB`. So does a program that has one connection, and borrows it for each statement.
+  The first version also rolled back an `sql.Conn` without a failed call. That broke `TestHeldConnectionContinuesFailedBatch`, whose program commits on its next `sql.Conn`, so it was undone.
 - A program fails to end its transaction, and keeps its connection: within one PHP request, or on a global connection in Python. A rollback after a failed `executescript("BEGIN; ...; COMMIT")` was not built.
   A program that repairs the failed statement and calls `commit()` would then lose the script's earlier writes without an error.
 - `setSavepoint()` in autocommit mode, which JDBC forbids, makes sqlite-jdbc leave that mode without the pool's knowledge. The next borrower's `setAutoCommit(false)` then has no effect and calls no native method.
   After a rollback, the extension could not know which mode that borrower expects.
 
-Other pools of Java, and Django under ASGI, are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestKnownBugPoolLendsTransactionOfOneCall` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
+Other pools of Java, and Django under ASGI, are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestKnownBugPoolLendsTransactionOfOneCall`, `TestTransactionEndsWithItsSQLConn` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
 
 ### A fatal error in an SQL function
 
@@ -65,10 +67,9 @@ SQLite would also take each later statement for a nested one, which disables the
 ## Cost
 
 A transaction can no longer span requests, nor `sql.Conn`s after a failed call, nor borrowers of HikariCP if the first has run more than its `BEGIN`. Its later writes commit alone, and its `COMMIT` fails.
-If an `sql.Conn` is closed in its transaction after a second call, one statement of the next borrower fails, and the transaction keeps its locks until then.
 In Java, a transaction that SQL begins walks the stack: with one query it took 540 µs instead of 16 µs, in one run of 10,000 on a loaded machine. The first version did that for the transactions of `setAutoCommit` too, which took 618 µs. They now take 20 µs instead of 19 µs.
 Each PHP connection gains an SQL function, whose destructor reports the close.
 
 ## Tests
 
-`TestTransactionEndsWithItsRequest` (PHP's web server and Django), `TestTransactionEndsWithItsSQLConn`, `TestPoolRefusesStatementInTransactionOfClosedSQLConn`, and `checkAbandonedTransactions` in `Outages.java`. Each failed without the fix.
+`TestTransactionEndsWithItsRequest` (PHP's web server and Django), `TestTransactionEndsWithItsSQLConn`, and `checkAbandonedTransactions` in `Outages.java`. Each failed without the fix.
