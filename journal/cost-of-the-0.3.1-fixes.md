@@ -12,7 +12,7 @@ Cells give the median and the range.
 | 400/s for each database | p99, ms | 11.9 (9.8-27.4) | 11.4 (11.1-13.0) |
 | | Client CPU per commit, µs | 129.5 (127.2-135.2) | 132.7 (132.2-137.9) |
 
-Only the saturated client's CPU lies outside the release's range, by about 2%. The `large` shape, the agent and readers are not measured here.
+Only the saturated client's CPU lies outside the release's range, by about 2%. The agent and readers are not measured here.
 
 Two later comparisons with `35f76b0e` used the same method on a busier host:
 
@@ -22,3 +22,21 @@ Two later comparisons with `35f76b0e` used the same method on a busier host:
 | `pool`, for 10 s | `fba19e08` | 608 (556-640) | 661 (659-712) |
 
 In both, the whole run took 3% more CPU time. The pool's runs follow the [change of the lock queue](bug-busy-error-precedes-timeout.md), and their storage CPU per commit varied by a tenth.
+
+## Large databases
+
+The `large` command of [the manual](../docs/performance.md) ran in the same way for `35f76b0e` and `9ded15e7`. The host kept the VM's processors waiting for 706 s in one run of 0.3.0,
+and for 294 and 435 s in two runs with the fixes; the other three waited for 3 to 28 s.
+
+| Phase | Figure | 0.3.0 | With the fixes |
+|---|---|---|---|
+| Saturated | Commits/s | 22,200 (9,650-23,400) | 21,000 (17,500-22,900) |
+| | p99, ms | 5.44 (5.21-22.3) | 5.67 (5.47-8.26) |
+| | Storage CPU per commit, µs | 172 (163-239) | 179 (162-186) |
+| | Client CPU per commit, µs | 251 (232-346) | 274 (256-288) |
+| 50/s for each database | p99, ms | 4.16 (4.01-49.3) | 4.72 (4.52-7.50) |
+| | Storage CPU per commit, µs | 477 (468-484) | 484 (479-485) |
+| | Client CPU per commit, µs | 403 (398-529) | 435 (420-444) |
+
+Every median lies inside the range of 0.3.0 or at its edge, but one disturbed run makes that range wide. Against its two undisturbed runs, every run with the fixes has more client CPU,
+by 8 to 9% in the median, and a higher p99 at 50 commits/s. So that is probably a cost. Its cause was not profiled.
