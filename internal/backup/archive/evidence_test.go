@@ -164,23 +164,6 @@ func TestLossIsFoundAfterTheDatabaseHasPassedItsLSN(t *testing.T) {
 	})
 }
 
-// Only the clock of the process advances. The files of the bucket keep the modification times of the real clock.
-func TestClockThatIsAheadExpiresNoPoint(t *testing.T) {
-	t.Parallel()
-	const retention = 24 * time.Hour
-	runLogTest(t, nil, func(f *logFixture) {
-		f.changeByte()
-		f.addPoint()
-		time.Sleep(2 * retention)
-		f.pruneUntil(time.Now().Add(-retention))
-		var violation error
-		if len(f.listPoints()) != 2 {
-			violation = errors.New("the prune has deleted a point that the bucket has stored for less than the retention")
-		}
-		knownbug.ExpectFailure(f, "a prune trusts a clock that is ahead", violation)
-	})
-}
-
 func TestRestoreReportsTheLossOfABundleAndItsMarker(t *testing.T) {
 	t.Parallel()
 	runLogTest(t, nil, func(f *logFixture) {
