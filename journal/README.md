@@ -193,6 +193,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The first open hung without stdin, stdout or stderr](bug-closed-standard-stream-hangs.md)
 - [Commits failed until a whole shard was copied](bug-commits-wait-for-shard-copy.md)
 - [db compare gave up too early](bug-compare-gives-up.md)
+- [The repair of replicas that differ needed a guess](bug-compare-keeps-a-guess.md)
 - [Concurrent `cluster add-node` commands wrote the same node](bug-concurrent-commands-share-node-id.md)
 - [A conflicting node stops new clients that know only the monitors (open)](bug-conflict-stops-new-clients.md)
 - [A connection's check passed after its database was handed over](bug-connection-check-misses-handover.md)

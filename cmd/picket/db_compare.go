@@ -19,6 +19,7 @@ func newCompareCommand(flags *databaseFlags) *cobra.Command {
 		Long: `Compare the SHA-256 of each block on the three replicas of every database and snapshot, or of
 NAME and its snapshots. It downloads one copy of the data, and takes no lease. It needs admin.json,
 and a healthy cluster. With --keep, the other replicas of one shard get the blocks of that node.
+That cannot be undone, so first check each content with "picket db export --replica".
 
 Exit status: 0 if every shard was compared and no replicas differ, otherwise 1.`,
 		Example: `  picket db compare --config admin.json

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -88,6 +91,25 @@ func TestReplicasWithEqualChecksumsAreComparedAndRepaired(t *testing.T) {
 	require.NoError(t, err)
 	_, err = compareReplicas("absent")
 	require.Error(t, err)
+
+	exportReplica := func(replica string) ([]byte, error) {
+		path := filepath.Join(t.TempDir(), "orders.db")
+		if _, err := s.RunPicket("db", "export", "orders", path, "--replica", replica); err != nil {
+			return nil, err
+		}
+		return os.ReadFile(path)
+	}
+	for _, nodes := range divergences[0].Blocks[0].NodesByContent {
+		for _, node := range nodes {
+			content, err := exportReplica("0=" + node.GetName())
+			require.NoError(t, err)
+			require.Equal(t, slices.Contains(nodes, 3), bytes.Contains(content, generateRecord(1)[recordFieldOffset:][:deltatest.FieldSize]), node.GetName())
+		}
+	}
+	for _, replica := range []string{"0", "0=node-9", "200=node-0", "0=node-0,0=node-1"} {
+		_, err = exportReplica(replica)
+		require.Error(t, err, replica)
+	}
 
 	output, err = compareReplicas("orders", "--shard", "0", "--keep", "node-2")
 	require.NoError(t, err)

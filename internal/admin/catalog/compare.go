@@ -84,17 +84,36 @@ func (c *Catalog) CompareReplicas(ctx context.Context, name string) ([]Divergenc
 	return slices.DeleteFunc(divergences, func(found Divergence) bool { return len(found.Blocks) == 0 }), err
 }
 
-// KeepReplica gives the other replicas of a shard the blocks of the one on node, and returns the number of blocks that differed.
-func (c *Catalog) KeepReplica(ctx context.Context, reference Reference, shard placement.ShardIndex, node placement.NodeID) (blockCount int, err error) {
+// SelectReplicas makes ExportDatabase write the content that reference would have after KeepReplica for each entry of nodesByShard. It stores nothing.
+func (c *Catalog) SelectReplicas(ctx context.Context, reference Reference, nodesByShard map[placement.ShardIndex]placement.NodeID) error {
+	for _, shard := range slices.Sorted(maps.Keys(nodesByShard)) {
+		if _, err := c.findReplicaSet(ctx, reference, shard, nodesByShard[shard]); err != nil {
+			return err
+		}
+	}
+	c.client.SelectReplicas(nodesByShard)
+	return nil
+}
+
+// findReplicaSet fails unless node has a replica of shard.
+func (c *Catalog) findReplicaSet(ctx context.Context, reference Reference, shard placement.ShardIndex, node placement.NodeID) (replicaSet, error) {
 	sets, err := c.listReplicaSets(ctx, func(listed Reference) bool { return listed == reference })
 	if err != nil {
-		return 0, err
+		return replicaSet{}, err
 	}
 	index := slices.IndexFunc(sets, func(set replicaSet) bool { return set.key.index == shard && slices.Contains(set.nodes, node) })
 	if index < 0 {
-		return 0, fmt.Errorf("%s has no replica of shard %d of %v", node.GetName(), shard, reference)
+		return replicaSet{}, fmt.Errorf("%s has no replica of shard %d of %v", node.GetName(), shard, reference)
 	}
-	set := sets[index]
+	return sets[index], nil
+}
+
+// KeepReplica gives the other replicas of a shard the blocks of the one on node, and returns the number of blocks that differed.
+func (c *Catalog) KeepReplica(ctx context.Context, reference Reference, shard placement.ShardIndex, node placement.NodeID) (blockCount int, err error) {
+	set, err := c.findReplicaSet(ctx, reference, shard, node)
+	if err != nil {
+		return 0, err
+	}
 	initial, err := set.findDivergentBlocks(ctx, nil)
 	// A replica copies a rejected block and its neighbors from a random peer, which may have the same content, or a wrong neighbor.
 	// The kept replica never changes, and no other block than the initial ones can come to differ.

@@ -55,6 +55,8 @@ type Client struct {
 	JitterMargins [transport.ClassCount]JitterMargin
 	// BackupNode is the ID of the first node that has set wire.Reply.HasBackupService since the value was last 0.
 	BackupNode atomic.Uint32
+	// SelectedReplicas has the shards whose pinned blocks are read from only one node. It does not change during a read.
+	SelectedReplicas map[placement.ShardIndex]placement.NodeID
 
 	view atomic.Pointer[View]
 	// seedLock is held by the caller that fetches the first view, and by a fetch in the background.

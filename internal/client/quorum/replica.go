@@ -15,6 +15,11 @@ func (c *Client) ReadReplica(ctx context.Context, node placement.NodeID, request
 	return fetchFromNode[*wire.ChangePage](ctx, c, node, request)
 }
 
+// SelectReplicas makes every Reader of this client read each shard of nodesByShard from only that node. It precedes their first read.
+func (c *Client) SelectReplicas(nodesByShard map[placement.ShardIndex]placement.NodeID) {
+	c.cluster.SelectedReplicas = nodesByShard
+}
+
 func fetchFromNode[T wire.Message](ctx context.Context, c *Client, node placement.NodeID, request wire.Message) (body T, err error) {
 	err = c.cluster.RetryOperation(ctx, func(ctx context.Context, view *cluster.View) error {
 		collector := fanout.NewCollector(1)

@@ -93,6 +93,14 @@ func (p *Pin) listReceivers() []placement.NodeID {
 	return slices.Clone(p.receivers)
 }
 
+// listReadNodes returns the nodes that may answer ReadBlocks.
+func (p *Pin) listReadNodes() []placement.NodeID {
+	if node, isSelected := p.cluster.SelectedReplicas[p.shard]; isSelected {
+		return []placement.NodeID{node}
+	}
+	return p.listReceivers()
+}
+
 // CountReplicas returns the number of replicas that are known to serve a BlockRead with these bounds.
 func (p *Pin) CountReplicas(minVersion, maxVersion uint64) (count int) {
 	p.mutex.Lock()
@@ -122,7 +130,7 @@ func (p *Pin) Release() { p.sendAction(p.cluster.GetView(), p.listReceivers(), w
 func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, isReplaceable bool, verify func(*wire.BlockRange) error) error {
 	attempt := func(ctx context.Context, view *cluster.View) error {
 		request := &wire.ReadPinnedBlocks{ReadBlocks: read.buildRequest(wire.Route{Name: p.name}), PinID: p.id}
-		err := readFromReplicas(ctx, p.cluster, view, replicaRead{read, p.listReceivers(), request, request.Route, verify})
+		err := readFromReplicas(ctx, p.cluster, view, replicaRead{read, p.listReadNodes(), request, request.Route, verify})
 		if shortfall, isShortfall := errors.AsType[*fanout.ShortfallError](err); isShortfall {
 			for _, failure := range shortfall.Failures {
 				p.observeReply(failure.Node, &wire.Reply{Status: wire.GetStatus(failure.Err)})
@@ -138,5 +146,5 @@ func (p *Pin) ReadBlocks(ctx context.Context, read BlockRead, isReplaceable bool
 	if !read.isBulk() {
 		return p.cluster.RetryOperation(ctx, attempt)
 	}
-	return p.cluster.RetryTransfer(ctx, p.listReceivers(), read.BlockCount*placement.BlockSize, attempt)
+	return p.cluster.RetryTransfer(ctx, p.listReadNodes(), read.BlockCount*placement.BlockSize, attempt)
 }
