@@ -22,16 +22,21 @@ That splits no loop, unlike the attempts below. A refusal without the rollback w
 A model that tested the first version found that it refused correct programs: a `for...of` loop that writes, and `get()` of a write whose trigger maintains an FTS index, which runs statements in the commit.
 The callback now ignores statements within a reset. It also accepts writes while such a loop over `RETURNING` rows is unfinished, since the loop ends its iterator and reports the commit. A loop that calls `next()` itself is still refused.
 
-The same model found that PHP's `execute()` threw for the previous execution's commit, and then stored the new one. That execution is now interrupted.
+A model that tested applications found that the generator which counted those loops dropped a `return()` before the first row, as from a destroyed stream, and so left better-sqlite3 busy. Its `throw()` replaced the stream's error. A plain object now forwards the calls, and `outages.js` checks both.
+
+The first model found that PHP's `execute()` threw for the previous execution's commit, and then stored the new one. That execution is now interrupted.
 
 ## PHP, Ruby and Java
 
 PDO's `fetchColumn()`, Ruby's `get_first_value` and the close of a JDBC `ResultSet` dropped the commit in the same way. A rollback hook now throws in PHP and Java. In Ruby it records the failure for a wrapper, because an exception would unwind SQLite's frames. `TestRecipesStoreOnlyReportedCommits` covers them.
 
+Ruby evaluated those wrappers in the binding of the caller of `load_extension`. They overwrote its variable `result`, and wrapped nothing in a namespace with its own `SQLite3`, as the model that tested applications found. They are now compiled without a binding, and `outages.rb` checks both.
+
 ## What remains
 
 - The row of an iterator or statement that the program never ends is returned before its commit. In PHP, Ruby and Java, later writes then share that commit. They are not refused, because `fetchColumn()` without `closeCursor()` is common.
   So do writes in Node.js beside a loop that never resumes, as in an abandoned generator. `TestRecipesStoreOnlyReportedCommits` shows all four.
+  The loops are counted for each thread, so a suspended one also ends the refusal on other connections. `TestOtherConnectorsReportFailedCommits` shows that.
 - No rule in the VFS can cover other connectors: SQLite has returned the row before the commit starts, and the VFS's only answer is the result code that the connector drops.
   Each needs its own wrappers, and those for Python's module [have had many bugs](bug-connectors-still-hide-failed-commits.md). APSW raises the failure in `fetchall()` and the cursor's `close()`, but not in its destructor.
 

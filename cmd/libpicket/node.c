@@ -34,15 +34,31 @@
 
 // Defines state, and countLoops, which makes state.loopCount the number of running for-of loops
 // over RETURNING rows. Unlike a caller of next(), such a loop always ends its iterator.
+// createLoopIterator forwards each call. A generator would drop a return() that precedes its first
+// next(), and would add a throw().
 #define SCRIPT_PROLOGUE                                                                            \
     "if (!globalThis[" STATE_KEY "]) {"                                                            \
     "  const value = { wrappers: new WeakSet(), loopCount: 0 };"                                   \
     "  Object.defineProperty(globalThis, " STATE_KEY ", { value });"                               \
     "}"                                                                                            \
     "const state = globalThis[" STATE_KEY "];"                                                     \
-    "function* runLoop() {"                                                                        \
-    "  state.loopCount++;"                                                                         \
-    "  try { yield* { [Symbol.iterator]: () => this }; } finally { state.loopCount--; }"           \
+    "function createLoopIterator() {"                                                              \
+    "  let isCounted = false;"                                                                     \
+    "  const setCounted = (value) => {"                                                            \
+    "    state.loopCount += value - isCounted;"                                                    \
+    "    isCounted = value;"                                                                       \
+    "  };"                                                                                         \
+    "  const next = (...values) => {"                                                              \
+    "    let result;"                                                                              \
+    "    setCounted(true);"                                                                        \
+    "    try { return (result = this.next(...values)); }"                                          \
+    "    finally { setCounted(result?.done === false); }"                                          \
+    "  };"                                                                                         \
+    "  const end = (...values) => {"                                                               \
+    "    try { return this.return(...values); } finally { setCounted(false); }"                    \
+    "  };"                                                                                         \
+    "  const prototype = Object.getPrototypeOf(Object.getPrototypeOf([].values()));"               \
+    "  return { __proto__: prototype, next, return: this.return && end };"                         \
     "}"                                                                                            \
     "const countLoops = ({ prototype }, sourceKey) => {"                                           \
     "  const { iterate } = prototype;"                                                             \
@@ -50,7 +66,7 @@
     "  const value = function (...values) {"                                                       \
     "    const iterator = iterate.apply(this, values);"                                            \
     "    if (/returning/i.test(this[sourceKey])) {"                                                \
-    "      Reflect.defineProperty(iterator, Symbol.iterator, { value: runLoop });"                 \
+    "      Reflect.defineProperty(iterator, Symbol.iterator, { value: createLoopIterator });"      \
     "    }"                                                                                        \
     "    return iterator;"                                                                         \
     "  };"                                                                                         \

@@ -10,8 +10,11 @@
 #include "connector.h"
 #include "host.h"
 
+// Ruby evaluates this in the caller's binding. The compiled part has none of that binding's local
+// variables, constants or refinements.
 // The first call discards a failure from the garbage collector, which may be another connection's.
 static const char wrap_methods_script[] =
+    "::RubyVM::InstructionSequence.compile(<<'SCRIPT').eval\n"
     "if defined?(SQLite3::Statement) && !(SQLite3::Statement < PicketCommitCheck)\n"
     "  %i[close reset!].each do |name|\n"
     "    PicketCommitCheck.define_method(name) do\n"
@@ -22,7 +25,8 @@ static const char wrap_methods_script[] =
     "    end\n"
     "  end\n"
     "  SQLite3::Statement.prepend(PicketCommitCheck)\n"
-    "end";
+    "end\n"
+    "SCRIPT\n";
 
 // Returns an Integer, whose encoding, unlike that of true, is the same in each build of Ruby.
 static uintptr_t take_failure_count(uintptr_t module) {

@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -92,6 +93,12 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 				require.Equal(t, "EIO", code, method)
 			}
 		}
+		var violation error
+		if codes["besideLoop"] != "9" {
+			require.Equal(t, "0", codes["besideLoop"])
+			violation = errors.New("the write has returned before its commit")
+		}
+		knownbug.ExpectFailure(t, "a suspended loop of Node.js permits a deferred write on another connection", violation)
 	})
 	t.Run("APSW", func(t *testing.T) {
 		codes := runScript(t, requirePythonWithAPSW(t), "apsw_commits.py")

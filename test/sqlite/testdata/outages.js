@@ -31,6 +31,11 @@ function failInOutage(write) {
   fs.unlinkSync(process.env.OUTAGE_PATH);
 }
 
+// A stream can end its iterator before the first row, and calls throw() if there is one.
+const unread = insert.iterate("unread")[Symbol.iterator]();
+assert.strictEqual(unread.throw, undefined);
+unread.return();
+
 // FTS5 runs statements in the commit.
 database.exec(`CREATE VIRTUAL TABLE search USING fts5(value);
   CREATE TRIGGER index_item AFTER INSERT ON item BEGIN INSERT INTO search VALUES (new.value); END`);

@@ -4,7 +4,18 @@ require "fileutils"
 require "sqlite3"
 
 extension_path, uri = ARGV
-SQLite3::Database.new(":memory:") { |loader| loader.enable_load_extension(true); loader.load_extension(extension_path) }
+
+# The extension must ignore the constants and local variables of its caller.
+module Adapters
+  module SQLite3; end
+
+  def self.load_extension(extension_path)
+    result = :unchanged
+    ::SQLite3::Database.new(":memory:") { |loader| loader.enable_load_extension(true); loader.load_extension(extension_path) }
+    -> { result }
+  end
+end
+get_result = Adapters.load_extension(extension_path)
 
 Open = SQLite3::Constants::Open
 database = SQLite3::Database.new(uri, flags: Open::READWRITE | Open::CREATE | Open::URI)
@@ -34,5 +45,6 @@ database.prepare("UPDATE item SET value = 'stored' RETURNING id") do |unfinished
   puts other.get_first_value("SELECT count(*) FROM item WHERE value = 'later'")
   database.execute("DELETE FROM item WHERE value = 'later'")
 end
+abort "result is #{get_result.call.inspect}, expected :unchanged" if get_result.call != :unchanged
 other.close
 database.close
