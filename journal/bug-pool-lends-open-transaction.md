@@ -17,7 +17,7 @@ A transaction does not outlast the user who has begun it. [An earlier attempt](b
 | Host | Sign |
 |---|---|
 | PHP | The server module's `deactivate`, which follows the destructors of a request |
-| Django | The signal `request_finished` of a `WSGIHandler`, unless the transaction was open at its `request_started`. The extension connects to them before the first `BEGIN`, `SAVEPOINT` or script |
+| Django | The response closes the request whose `WSGIHandler` was the outermost handler on the stack of the `BEGIN`, `SAVEPOINT` or script. The rollback follows the receivers of `request_finished` |
 | HikariCP | The borrower's proxy is closed. The extension takes it from the stack when the transaction begins, and checks it before each preparation |
 | Go | The pool calls `IsValid` within the `Close` of an `sql.Conn`, and a call has failed in the transaction |
 
@@ -37,6 +37,10 @@ A second model found faults in the second version, which rolled back at each sig
 - A third model then lost half of a transaction if a view closed the response of a subrequest late or twice. Signals within a running request are now ignored. A request without `request_finished` gets no rollback.
 - A subclass of `WSGIHandler` got no rollback, and `connections.all()` loaded the backends of unused aliases. In Go, a failed `PrepareContext` did not count as a failed call.
 
+A model that tested applications found that the third version still split a transaction, if a job closed a response twice or a streaming body closed that of a subrequest. It also preceded a receiver's commit.
+The signals do not name their request, so the owner now comes from the stack. After the rollback, `PRAGMA query_only` and a wrapper of Django's commit refuse the rest of the transaction.
+An attempt closed the connection instead. It was dropped, because a cursor that the program has kept would hold the closed connection's lock against the next one.
+
 ## A fix that was undone
 
 If an `sql.Conn` was closed in its transaction after a second call, the driver let the next borrower end that transaction, and otherwise rolled it back and refused the statement.
@@ -54,6 +58,9 @@ In the first two cases, a correct program and a faulty one make the same calls u
 - `setSavepoint()` in autocommit mode, which JDBC forbids, makes sqlite-jdbc leave that mode without the pool's knowledge. The next borrower's `setAutoCommit(false)` then has no effect and calls no native method.
   After a rollback, the extension could not know which mode that borrower expects.
 
+In Django, a streaming body or a signal's receiver runs without a handler on the stack, as a job does, so its transaction gets no rollback. `TestDjangoRequestSplitsNoTransaction` has that expected failure.
+After a rollback, `commit()` of the underlying `sqlite3` connection does nothing and raises nothing.
+
 Other pools of Java, and Django under ASGI, are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestKnownBugPoolLendsTransactionOfOneCall`, `TestTransactionEndsWithItsSQLConn` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
 
 ### A fatal error in an SQL function
@@ -68,8 +75,9 @@ SQLite would also take each later statement for a nested one, which disables the
 
 A transaction can no longer span requests, nor `sql.Conn`s after a failed call, nor borrowers of HikariCP if the first has run more than its `BEGIN`. Its later writes commit alone, and its `COMMIT` fails.
 In Java, a transaction that SQL begins walks the stack: with one query it took 540 µs instead of 16 µs, in one run of 10,000 on a loaded machine. The first version did that for the transactions of `setAutoCommit` too, which took 618 µs. They now take 20 µs instead of 19 µs.
+In Django each `BEGIN`, also that of `atomic()`, walks the Python stack.
 Each PHP connection gains an SQL function, whose destructor reports the close.
 
 ## Tests
 
-`TestTransactionEndsWithItsRequest` (PHP's web server and Django), `TestTransactionEndsWithItsSQLConn`, and `checkAbandonedTransactions` in `Outages.java`. Each failed without the fix.
+`TestTransactionEndsWithItsRequest` (PHP's web server and Django), `TestDjangoRequestSplitsNoTransaction`, `TestTransactionEndsWithItsSQLConn`, and `checkAbandonedTransactions` in `Outages.java`. Each failed without the fix.

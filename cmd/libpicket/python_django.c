@@ -2,8 +2,12 @@
 // request that has begun it. Django knows only those of atomic() and set_autocommit(), and with
 // CONN_MAX_AGE the next request's writes would join any other.
 //
-// The signals of a subrequest are ignored, and so are those of the test client. So is an
-// ASGIHandler, whose requests can overlap. A job can call a WSGIHandler within its own transaction.
+// A request has begun a transaction only if its WSGIHandler is the outermost handler on the stack
+// of the BEGIN. It ends when its response has closed it, and each receiver of request_finished has
+// run. The requests of an ASGIHandler can overlap, and are ignored.
+//
+// After the rollback, a later write could be the rest of that transaction. So writes and commit()
+// fail until the next request or the program's rollback().
 #define _GNU_SOURCE
 #include "python_django.h"
 
@@ -12,34 +16,85 @@
 #include "statement_kind.h"
 
 static const char wrap_method_script[] =
-    "import collections, sqlite3, sys, traceback\n"
+    "import contextlib, sqlite3, sys, weakref\n"
     "from django.core import signals\n"
     "from django.core.handlers.wsgi import WSGIHandler\n"
-    "from django.db import connections\n"
-    "def list_databases(sender):\n"
-    "    if not (isinstance(sender, type) and issubclass(sender, WSGIHandler)):\n"
-    "        return []\n"
-    "    if any(frame.f_globals.get('__name__') == 'django.core.handlers.base'\n"
-    "           for frame, _ in traceback.walk_stack(sys._getframe())):\n"
-    "        return []\n"
-    "    return [connections[name] for name in connections if hasattr(connections._connections, "
-    "name)]\n"
-    "def has_sql_transaction(database):\n"
-    "    return (isinstance(database.connection, sqlite3.Connection) and database.autocommit\n"
-    "            and not database.in_atomic_block and has_transaction(database.connection))\n"
-    "def get_start_states(database):\n"
-    "    return vars(database).setdefault('picket_start_states', collections.deque(maxlen=64))\n"
-    "def record_transactions(sender, **_):\n"
-    "    for database in list_databases(sender):\n"
-    "        get_start_states(database).append(has_sql_transaction(database))\n"
-    "def end_transactions(sender, **_):\n"
-    "    for database in list_databases(sender):\n"
-    "        states = get_start_states(database)\n"
-    "        if not (states and states.pop()) and has_sql_transaction(database):\n"
-    "            database.connection.rollback()\n"
-    "signals.request_started.connect(record_transactions, weak=False, dispatch_uid='picket')\n"
-    "signals.request_finished.connect(end_transactions, weak=False, dispatch_uid='picket')\n"
-    "backend.is_wrapped_by_picket = True\n";
+    "from django.db import OperationalError, connections\n"
+    "owners = weakref.WeakValueDictionary()  # From the id of a connection to a request's close.\n"
+    "def list_databases():\n"
+    "    return [connections[name] for name in connections\n"
+    "            if hasattr(connections._connections, name)]\n"
+    "def find_outermost_call():\n"
+    "    frame, outermost = sys._getframe(), None\n"
+    "    while frame is not None:\n"
+    "        if (frame.f_code.co_name == 'get_response'\n"
+    "                and frame.f_globals.get('__name__') == 'django.core.handlers.base'):\n"
+    "            outermost = frame\n"
+    "        frame = frame.f_back\n"
+    "    return {} if outermost is None else outermost.f_locals\n"
+    "def wrap_close(request):\n"
+    "    original = request.close\n"
+    "    def close():\n"
+    "        if not find_outermost_call():\n"
+    "            vars(request).pop('close', None)\n"
+    "            owner = vars(request).pop('picket_close', None)\n"
+    "            for database in list_databases() if owner else []:\n"
+    "                if owners.get(id(database.connection)) is owner:\n"
+    "                    database.picket_ending_connection = database.connection\n"
+    "        return original()\n"
+    "    request.close = request.picket_close = close\n"
+    "    return close\n"
+    "def record_owner(connection):\n"
+    "    owners.pop(id(connection), None)\n"
+    "    call = find_outermost_call()\n"
+    "    if isinstance(call.get('self'), WSGIHandler) and 'request' in call:\n"
+    "        request = call['request']\n"
+    "        owners[id(connection)] = vars(request).get('picket_close') or wrap_close(request)\n"
+    "def refuse_writes(database, connection):\n"
+    "    cursor = sqlite3.Cursor(connection)\n"
+    "    cursor.row_factory = None\n"
+    "    [(was_query_only,)] = cursor.execute('PRAGMA query_only')\n"
+    "    def commit():\n"
+    "        if database.connection is connection:\n"
+    "            raise OperationalError('the end of its request has rolled back the transaction, "
+    "'\n"
+    "                                   'expected a COMMIT within that request')\n"
+    "        return type(database)._commit(database)\n"
+    "    def accept_writes():\n"
+    "        del database._commit, database._rollback, database.picket_accept_writes\n"
+    "        if database.connection is connection:\n"
+    "            with contextlib.suppress(sqlite3.ProgrammingError):  # It is closed.\n"
+    "                connection.execute(f'PRAGMA query_only = {was_query_only}')\n"
+    "    def rollback():\n"
+    "        accept_writes()\n"
+    "        return database._rollback()\n"
+    "    connection.execute('PRAGMA query_only = 1')\n"
+    "    database._commit, database._rollback = commit, rollback\n"
+    "    database.picket_accept_writes = accept_writes\n"
+    "def end_transactions():\n"
+    "    for database in list_databases():\n"
+    "        connection = vars(database).pop('picket_ending_connection', None)\n"
+    "        if (isinstance(connection, sqlite3.Connection) and connection is database.connection\n"
+    "                and database.autocommit and not database.in_atomic_block\n"
+    "                and has_transaction(connection)):\n"
+    "            end_refusal(database)\n"
+    "            refuse_writes(database, connection)\n"
+    "            connection.rollback()\n"
+    "def end_refusal(database):\n"
+    "    if 'picket_accept_writes' in vars(database):\n"
+    "        database.picket_accept_writes()\n"
+    "send_started, send_finished = signals.request_started.send, signals.request_finished.send\n"
+    "def start_request(*values, **options):\n"
+    "    for database in list_databases():\n"
+    "        end_refusal(database)\n"
+    "    return send_started(*values, **options)\n"
+    "def finish_request(*values, **options):\n"
+    "    try:\n"
+    "        return send_finished(*values, **options)\n"
+    "    finally:\n"
+    "        end_transactions()\n"
+    "signals.request_started.send, signals.request_finished.send = start_request, finish_request\n"
+    "backend.picket_record_owner = record_owner\n";
 
 static void *has_transaction(void *unused, void *connection) {
     return CALL_HOST(void *, "PyBool_FromLong",
@@ -63,15 +118,26 @@ static void wrap_backend(void *backend) {
 }
 
 // The program can import Django after the load of the extension, and in each interpreter.
-void picket_watch_django_requests(const char *sql) {
+bool picket_record_django_owner(void *connection, const char *sql) {
+    static const char name[] = "picket_record_owner";
     picket_statement_kind kind = picket_classify_statement(sql);
     if (sql != NULL && kind != STATEMENT_BEGIN && kind != STATEMENT_SAVEPOINT) {
-        return;
+        return true;
     }
     void *backend = CALL_HOST(void *, "PyDict_GetItemString", (void *, const char *))(
         CALL_HOST(void *, "PyImport_GetModuleDict", (void))(), "django.db.backends.sqlite3.base");
-    if (backend != NULL && !CALL_HOST(int, "PyObject_HasAttrString",
-                                      (void *, const char *))(backend, "is_wrapped_by_picket")) {
+    if (backend == NULL || picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION) {
+        return true;
+    }
+    python_call call = picket_suspend_call();
+    if (!CALL_HOST(int, "PyObject_HasAttrString", (void *, const char *))(backend, name)) {
         wrap_backend(backend);
     }
+    if (CALL_HOST(int, "PyObject_HasAttrString", (void *, const char *))(backend, name)) {
+        release_object(
+            CALL_HOST(void *, "PyObject_CallMethod",
+                      (void *, const char *, const char *, ...))(backend, name, "(O)", connection));
+    }
+    picket_end_call(call);
+    return !has_exception(); // A signal handler can raise one.
 }

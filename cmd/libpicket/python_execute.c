@@ -53,8 +53,8 @@ static bool check_unreported_failure(void *connection) {
 }
 
 bool picket_begin_statement(void *connection, const char *sql, python_call *outer_call) {
-    picket_watch_django_requests(sql);
-    if (!begin_write(connection, true, sql, outer_call)) {
+    if (!begin_write(connection, true, sql, outer_call) ||
+        !picket_record_django_owner(connection, sql)) {
         return false;
     }
     picket_announce_python_statement(connection, sql);

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/mattn/go-sqlite3"
@@ -72,6 +73,22 @@ func TestTransactionEndsWithItsRequest(t *testing.T) {
 			require.Equal(t, "ok", sendRequest("BEGIN", insertItem, "SUBREQUEST", insertItem, "COMMIT"))
 			reader.expectOutput(countItems, fmt.Sprint(2*len(abandonedTransactions)+2))
 		}
+	})
+}
+
+func TestDjangoRequestSplitsNoTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	newCommand := prepareDjango(t, cluster, "django")
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		command := newCommand("django_transactions", mode)
+		command.Dir, command.Env = getSourcePath("test/sqlite/testdata"), append(command.Env, "DATABASE_URI=file:"+mode+"?vfs=picket")
+		var violation error
+		if rowCount := strings.TrimSpace(runCommand(t, command)); rowCount != "1" {
+			require.Equal(t, "0", rowCount)
+			violation = errors.New("the next request's write has returned without a commit")
+		}
+		knownbug.ExpectFailure(t, "a transaction that a streaming response has begun passes to the next request", violation)
 	})
 }
 
