@@ -29,6 +29,8 @@ The third trigger has its own rule: a call that begins and commits a transaction
 
 A second model broke the first version of that rule: it split the text at each semicolon, so `'a; end of text'` counted as a `COMMIT`. `sqlite3_complete` now finds the statements.
 
+The first wrappers held the connector's class with a strong reference, as a model that tested applications noticed. Its class loader stayed, so a redeployed application got `UnsatisfiedLinkError` from Debian's sqlite-jdbc. The reference is now weak, and `TestJavaApplicationCanBeRedeployed` shows it.
+
 ## What remains
 
 That model also showed the same loss wherever a program begins a transaction in SQL, fails, and returns the connection to a pool without a `ROLLBACK`. That has [its own fix](bug-pool-lends-open-transaction.md).

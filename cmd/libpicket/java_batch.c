@@ -28,7 +28,8 @@ typedef int step_method(jni_interface environment, void *database, int64_t state
 
 // Each class loader can have its own copy of sqlite-jdbc.
 typedef struct wrapped_class {
-    void *class, *pointer_field;
+    void *class; // A weak reference, so that the class loader can be unloaded.
+    void *pointer_field;
     exec_method *exec;
     prepare_method *prepare;
     step_method *step;
@@ -69,7 +70,9 @@ static bool has_commit(jni_interface environment, const abi_function *slots, voi
 
 static wrapped_class *find_wrapped_class(jni_interface environment, void *database) {
     wrapped_class *wrapped = first_class;
-    while (!is_instance(environment, database, wrapped->class)) {
+    while (
+        !is_instance(environment, database,
+                     CALL_JNI(void *, NEW_LOCAL_REF_INDEX, void *)(environment, wrapped->class))) {
         wrapped = wrapped->next;
     }
     return wrapped;
@@ -157,7 +160,7 @@ static void wrap_class(jni_interface environment, void *class, const abi_functio
     if (!has_methods || candidate.pointer_field == NULL) {
         return;
     }
-    candidate.class = CALL_JNI(void *, NEW_GLOBAL_REF_INDEX, void *)(environment, class);
+    candidate.class = CALL_JNI(void *, NEW_WEAK_GLOBAL_REF_INDEX, void *)(environment, class);
     wrapped_class *wrapped = candidate.class != NULL ? malloc(sizeof *wrapped) : NULL;
     if (wrapped != NULL) {
         *wrapped = candidate;

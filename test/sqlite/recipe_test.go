@@ -39,6 +39,24 @@ func buildJavaCommand(t *testing.T, arguments ...string) []string {
 	}, arguments...)
 }
 
+// A JVM loads the connector's library again only after it has unloaded the earlier class loader.
+func TestJavaApplicationCanBeRedeployed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	creator := openConnection(t, cluster, "orders")
+	creator.executeStatements(createItems)
+	creator.close()
+	arguments := []string{
+		"-XX:-UsePerfData", "--add-opens=java.sql/java.sql=ALL-UNNAMED", getSourcePath("test/sqlite/testdata/Redeployment.java"),
+		harness.BuildExtension(t), "file:orders?vfs=picket",
+	}
+	for _, name := range []string{"slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
+		arguments = append(arguments, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
+	}
+	runCommand(t, cluster.NewCommand(harness.RequireTool(t, "java"), arguments...))
+	expectStored(cluster, "orders", countItems, "3")
+}
+
 func TestKnownBugPoolLendsAnOpenTransaction(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
