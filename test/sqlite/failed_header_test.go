@@ -2,12 +2,14 @@ package sqlite_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/mattn/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // The cursor keeps page 1 in the page cache, and the PRAGMA reads that page without a call of the pager.
@@ -34,34 +36,33 @@ func TestHeaderOfFailedCommitIsHiddenBesideCursor(t *testing.T) {
 		refuseRequests(proxies, false, false)
 		c.expectError(query, sqlite3.ErrIoErr)
 		var version int
-		var failure sqlite3.Error
-		require.ErrorAs(t, prepared.QueryRowContext(t.Context()).Scan(&version), &failure, "user_version is %d", version)
-		require.Equal(t, sqlite3.ErrIoErr, failure.Code)
+		var violation error
+		if prepared.QueryRowContext(t.Context()).Scan(&version) == nil && version != 6 {
+			violation = fmt.Errorf("user_version is %d, expected 6 or an error", version)
+		}
 		require.NoError(t, rows.Close())
 		c.expectOutput(query, "6")
-		require.NoError(t, prepared.QueryRowContext(t.Context()).Scan(&version))
-		require.Equal(t, 6, version)
+		knownbug.ExpectFailure(t, "a PRAGMA that was prepared before a failed commit shows its header beside an open cursor", violation)
 	})
 }
 
-// The failure makes SQLite prepare each statement again, because one of them is a PRAGMA of the header.
-func TestFailureKeepsAuthorizerAndRunningCursor(t *testing.T) {
+// A new authorizer would expire the prepared PRAGMA at the failure, and also clear the mark that aborts the cursor.
+func TestAbortedCursorStaysAbortedAfterFailure(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
 	cluster.MustRunPicket("limit", "set", "orders", "--max-size", "200KiB")
 	waitForLimit(t, cluster)
 	c := openConnection(t, cluster, "orders")
-	c.executeStatements(createItems, "CREATE TEMP TABLE first AS SELECT 1", "CREATE TEMP TABLE second AS SELECT 2")
+	c.executeStatements(createItems, "BEGIN", "CREATE TABLE draft AS SELECT 1")
 	prepared, err := c.PrepareContext(t.Context(), "PRAGMA user_version")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, prepared.Close()) }()
-	rows, err := c.QueryContext(t.Context(), "SELECT * FROM first UNION ALL SELECT * FROM second")
+	rows, err := c.QueryContext(t.Context(), "SELECT 1 UNION ALL SELECT * FROM draft")
 	require.NoError(t, err)
-	defer func() { require.NoError(t, errors.Join(rows.Close(), rows.Err())) }()
+	defer func() { _ = rows.Close() }()
 	require.True(t, rows.Next())
-	setPragmaAuthorizer(t, c, sqlite3.SQLITE_DENY)
+	c.executeStatements("ROLLBACK", "CREATE TABLE other AS SELECT 2")
 	c.expectError(insertItems("item", 1, 300_000), sqlite3.ErrFull)
-	require.True(t, rows.Next())
-	c.expectError("PRAGMA cache_size", sqlite3.ErrAuth)
-	c.expectOutput(countItems, "0")
+	require.False(t, rows.Next(), "the cursor has returned a row of the table that reuses its root page")
+	require.ErrorContains(t, rows.Err(), "abort due to ROLLBACK")
 }

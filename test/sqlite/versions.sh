@@ -8,7 +8,7 @@ cd "$(dirname "$0")/../.."
 output_directory="$PWD/bin/sqlite"
 # The sources are those of mattn/go-sqlite3. Its v1.14.15 has SQLite 3.39, and v1.14 means the latest release.
 declare -A module_versions=([oldest]=v1.14.15 [newest]=v1.14)
-test_pattern='Differential|WAL|Pool|TwoDatabases|Refused|RollsBackTemporary|ExclusiveMode|HiddenEnd|NormalMode|Authorizer|Survive|PageSize|Shrink|NestedStatementSplits|RollbackOfNested|HeaderOfFailedCommit|FailedTransactionStays|FailureAtEveryCall/system'
+test_pattern='Differential|WAL|Pool|TwoDatabases|Refused|RollsBackTemporary|ExclusiveMode|HiddenEnd|NormalMode|Authorizer|Survive|PageSize|Shrink|NestedStatementSplits|RollbackOfNested|FailedTransactionStays|FailureAtEveryCall/system'
 
 build_library() {
     local directory="$output_directory/$1" module source_directory

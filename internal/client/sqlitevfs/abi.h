@@ -7,7 +7,6 @@
 enum {
     ABI_OK = 0,
     ABI_ERROR = 1,
-    ABI_DENY = 1, // The result of an authorizer.
     ABI_INTERNAL = 2,
     ABI_ABORT = 4,
     ABI_BUSY = 5,
@@ -166,8 +165,6 @@ typedef struct abi_vfs abi_vfs;
 typedef long long abi_int64;
 typedef void (*abi_function)(void);
 typedef int (*abi_row_callback)(void *user_data, int column_count, char **values, char **names);
-typedef int (*abi_authorizer)(void *context, int action, const char *first, const char *second,
-                              const char *schema, const char *trigger);
 typedef int (*abi_trace_callback)(unsigned event, void *context, void *subject, void *detail);
 
 struct abi_file {
@@ -253,7 +250,6 @@ struct abi_vfs {
     X(int, db_config, (sqlite3 *, int, ...))                                                       \
     X(int, get_autocommit, (sqlite3 *))                                                            \
     X(int, trace_v2, (sqlite3 *, unsigned, abi_trace_callback, void *))                            \
-    X(int, set_authorizer, (sqlite3 *, abi_authorizer, void *))                                    \
     X(char *, expanded_sql, (sqlite3_stmt *))                                                      \
     X(int, open_v2, (const char *, sqlite3 **, int, const char *))                                 \
     X(int, close, (sqlite3 *))                                                                     \

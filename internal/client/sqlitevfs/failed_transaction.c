@@ -173,7 +173,6 @@ static void start_watch(picket_file *file, bool has_local_cause) {
 
 // Is for a failure that can make SQLite roll back. code is its primary result code.
 void picket_record_transaction_failure(picket_file *file, int code) {
-    picket_expire_header_pragmas(file);
     start_watch(file, false);
     file->failed_transaction.has_io_error |= code == ABI_IOERR;
 }

@@ -306,10 +306,6 @@ void picket_end_writing(picket_file *file);
 int picket_guard_counters(picket_file *file);
 int picket_await_counter(picket_file *file, const char *name);
 
-// header_pragma.c
-bool picket_is_header_pragma(const char *name);
-void picket_expire_header_pragmas(picket_file *file);
-
 // failed_transaction.c
 void picket_record_transaction_failure(picket_file *file, int code);
 int picket_record_lock_result(picket_file *file, int code);

@@ -17,7 +17,7 @@ var layers = [][]string{
 	// The process and the transport.
 	{"default_methods", "descriptors", "handoff", "thread_error", "fork", "sharing", "database_record", "agent_start", "agent_session", "agent_call", "call"},
 	// What SQLite does not tell a VFS.
-	{"file_index", "pager", "attached", "statement_kind", "trace_hook", "header_pragma", "failed_transaction", "nested_failure", "retained_lock", "blocked_write", "locking_mode", "serialize"},
+	{"file_index", "pager", "attached", "statement_kind", "trace_hook", "failed_transaction", "nested_failure", "retained_lock", "blocked_write", "locking_mode", "serialize"},
 	// Transactions, and the cases that need no call to the engine.
 	{"queue", "cache", "wal_index", "attachment", "lock_table", "commit", "local_guard", "late_attachment", "counters", "locks", "wal_locks"},
 	// SQLite's files and the VFS.

@@ -30,6 +30,17 @@ static int restore_wal_sessions(picket_file *file) {
     return code;
 }
 
+// Reports whether the PRAGMA called name answers from page 1 without a call of the pager.
+static bool reads_header(const char *name) {
+    static const char *const names[] = {"user_version", "application_id", "schema_version",
+                                        "freelist_count", "page_count"};
+    bool is_found = false;
+    for (size_t index = 0; index < sizeof names / sizeof *names; index++) {
+        is_found |= strcasecmp(name, names[index]) == 0;
+    }
+    return is_found;
+}
+
 // A statement that outlasts a failed commit keeps that commit's page 1 in the page cache.
 static bool may_have_failed_header(picket_file *file) {
     const sqlite_pager *pager = picket_get_pager(file);
@@ -41,7 +52,7 @@ static bool may_have_failed_header(picket_file *file) {
 // arguments are the result, the name and the value of a PRAGMA statement.
 int picket_handle_pragma(picket_file *file, char **arguments) {
     char *name = arguments[1], *value = arguments[2];
-    if (picket_is_header_pragma(name) && may_have_failed_header(file)) {
+    if (reads_header(name) && may_have_failed_header(file)) {
         arguments[0] = file->vfs->sqlite.mprintf(
             "%s is unavailable while a statement outlasts a failed transaction: reset it", name);
         return ABI_IOERR;
