@@ -121,16 +121,19 @@ static bool is_committing(jni_interface environment, void *config, void *frame) 
 }
 
 // commit() also begins the next transaction, and must not throw once its COMMIT has succeeded. If
-// BEGIN IMMEDIATE or EXCLUSIVE fails, a deferred BEGIN leaves the locks to the next statement.
+// BEGIN IMMEDIATE or EXCLUSIVE fails, a deferred BEGIN leaves the lock to the next statement.
+// That is serializable only for one database: it would not lock a second one that it only reads.
 int picket_replace_failed_begin(const abi_function *slots, void *statement, int code) {
+    enum { FIRST_ATTACHED_INDEX = 2 }; // It follows main and temp.
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     sqlite3 *connection = picket_get_connection(slots, statement);
     if (picket_classify_statement(sqlite.sql(statement)) != STATEMENT_BEGIN ||
+        sqlite.db_name(connection, FIRST_ATTACHED_INDEX) != NULL ||
         !sqlite.get_autocommit(connection) || !picket_has_database(connection, slots) ||
         !visit_connection_config(is_committing)) {
         return code;
     }
-    (void)sqlite.reset(statement); // It releases the locks of earlier databases.
+    (void)sqlite.reset(statement); // SQLITE_BUSY leaves it active.
     // java_pool.c takes this text for the connector's own.
     return sqlite.exec(connection, "begin;", NULL, NULL, NULL) == ABI_OK ? ABI_DONE : code;
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
+	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
 // requireInstalledPath returns path, that of a file which .ci/run installs.
@@ -75,7 +76,7 @@ func TestKnownBugPoolLendsAnOpenTransaction(t *testing.T) {
 	})
 }
 
-// The lock of an attached file stands for another writer that gets its turn between COMMIT and BEGIN IMMEDIATE.
+// Another writer takes the lock between COMMIT and BEGIN IMMEDIATE or EXCLUSIVE.
 func TestJavaCommitSucceedsIfNextBeginIsBlocked(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
@@ -89,6 +90,39 @@ func TestJavaCommitSucceedsIfNextBeginIsBlocked(t *testing.T) {
 		runCommand(t, command)
 		expectStored(cluster, mode, "SELECT group_concat(value) FROM item", "stored,stored,stored,stored")
 	})
+}
+
+// commitBesideLockedAttachment returns the result codes of a stored commit whose next BEGIN IMMEDIATE is blocked, and of the next write.
+func commitBesideLockedAttachment(t *testing.T) (commitCode, writeCode int) {
+	t.Helper()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	creator := openConnection(t, cluster, "orders")
+	creator.executeStatements(createItems)
+	creator.close()
+	arguments := buildJavaCommand(t, harness.BuildExtension(t), "file:orders?vfs=picket", "attach")
+	command := cluster.NewCommand(arguments[0], arguments[1:]...)
+	command.Dir = t.TempDir()
+	_, err := fmt.Sscan(harness.MustRunCommand(t, command), &commitCode, &writeCode)
+	require.NoError(t, err)
+	expectStored(cluster, "orders", countItems, "1")
+	return commitCode, writeCode
+}
+
+// A transaction that writes without the lock of its attached database allows write skew.
+func TestJavaImmediateTransactionNeedsLockOfAttachedDatabase(t *testing.T) {
+	t.Parallel()
+	_, writeCode := commitBesideLockedAttachment(t)
+	require.NotZero(t, writeCode)
+}
+
+func TestKnownBugJavaReportsBusyForStoredCommit(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if commitCode, _ := commitBesideLockedAttachment(t); commitCode != 0 {
+		require.Equal(t, sqlclient.CodeBusy, commitCode)
+		violation = errors.New("commit() has thrown SQLITE_BUSY, and its row is stored")
+	}
+	knownbug.ExpectFailure(t, "with an attached database, sqlite-jdbc reports the failure of its next BEGIN as that of a commit", violation)
 }
 
 // buildAddonForNode22 compiles the sources of better-sqlite3 12 in modulePath.

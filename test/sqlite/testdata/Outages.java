@@ -1,11 +1,12 @@
 // Runs transactions on the pool of docs/applications.md around outages.
-// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint | commit | lock STATEMENTS WRITE]
+// Usage: java Outages.java EXTENSION_PATH URI [BEGIN | setSavepoint | commit | attach | lock STATEMENTS WRITE]
 import com.zaxxer.hikari.HikariDataSource;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteConfig.TransactionMode;
 import org.sqlite.SQLiteConnection;
 
@@ -227,28 +228,55 @@ public class Outages {
         }
     }
 
-    // The BEGIN that follows each commit meets the lock of holder. This stores two rows.
+    // other takes the write lock between a COMMIT and its BEGIN. This stores two rows.
     static void commitBeforeLockedBegin(String url, TransactionMode mode) throws Exception {
-        try (var holder = DriverManager.getConnection("jdbc:sqlite:other.db?transaction_mode=IMMEDIATE&busy_timeout=0");
-                var other = DriverManager.getConnection(url + "&transaction_mode=IMMEDIATE&busy_timeout=0");
+        try (var other = DriverManager.getConnection(url + "&transaction_mode=IMMEDIATE&busy_timeout=0");
+                var connection = DriverManager.getConnection(url + "&busy_timeout=0&transaction_mode=" + mode)) {
+            connection.setAutoCommit(false);
+            insertItem(connection, "stored");
+            ProgressHandler.setHandler(connection, 1, new ProgressHandler() {
+                @Override
+                protected int progress() {
+                    try {
+                        other.setAutoCommit(false);
+                    } catch (SQLException expected) {
+                        // The COMMIT has not released the lock yet.
+                    }
+                    return 0;
+                }
+            });
+            connection.commit();
+            ProgressHandler.clearHandler(connection);
+            expectFailure(() -> insertItem(connection, "blocked"));
+            connection.commit();
+            other.setAutoCommit(true);
+            insertItem(connection, "rolled back");
+            connection.rollback();
+            insertItem(connection, "stored");
+            connection.commit();
+            expectFailure(() -> other.setAutoCommit(false)); // Without a conflict, BEGIN takes its locks.
+        }
+    }
+
+    // Prints the result codes of a commit whose next BEGIN meets the lock of an attached file, and of a write during that lock.
+    static void commitBesideLockedAttachment(String url) throws Exception {
+        try (var holder = DriverManager.getConnection("jdbc:sqlite:other.db?transaction_mode=IMMEDIATE");
                 var connection = DriverManager.getConnection(url + "&busy_timeout=0"); var statement = connection.createStatement()) {
             statement.execute("ATTACH 'file:other.db?vfs=unix' AS other");
             connection.setAutoCommit(false);
             insertItem(connection, "stored");
-            connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(mode);
+            connection.unwrap(SQLiteConnection.class).getConnectionConfig().setTransactionMode(TransactionMode.IMMEDIATE);
             holder.setAutoCommit(false);
-            connection.commit();
-            other.setAutoCommit(false); // The failed BEGIN has kept no lock.
-            connection.commit(); // This BEGIN meets the lock of the Picket database.
-            expectFailure(() -> insertItem(connection, "blocked"));
-            other.setAutoCommit(true);
-            insertItem(connection, "stored");
-            connection.commit();
-            insertItem(connection, "rolled back");
-            holder.setAutoCommit(true);
-            connection.rollback();
-            connection.commit();
-            expectFailure(() -> other.setAutoCommit(false)); // Without a conflict, BEGIN takes its locks.
+            System.out.println(getResultCode(connection::commit) + " " + getResultCode(() -> insertItem(connection, "refused")));
+        }
+    }
+
+    static int getResultCode(Call call) throws Exception {
+        try {
+            call.run();
+            return 0;
+        } catch (SQLException failure) {
+            return failure.getErrorCode();
         }
     }
 
@@ -299,6 +327,10 @@ public class Outages {
         if (arguments.length > 2 && arguments[2].equals("commit")) {
             commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1], TransactionMode.IMMEDIATE);
             commitBeforeLockedBegin("jdbc:sqlite:" + arguments[1], TransactionMode.EXCLUSIVE);
+            return;
+        }
+        if (arguments.length > 2 && arguments[2].equals("attach")) {
+            commitBesideLockedAttachment("jdbc:sqlite:" + arguments[1]);
             return;
         }
         if (arguments.length > 2 && arguments[2].equals("lock")) {
