@@ -64,6 +64,14 @@ func TestWriterWaitsForSecondWriterUntilTimeout(t *testing.T) {
 	}.runStatement(t, sqlclient.CodeBusy))
 }
 
+func TestTwoWaitersOwnTheWriteLockOneAtATime(t *testing.T) {
+	t.Parallel()
+	cluster, programPath := startCluster(t), compileC(t, getSourcePath("test/sqlite/testdata/two_waiters.c"))
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		runCommand(t, cluster.NewCommand(programPath, harness.BuildExtension(t), "file:"+mode+"?vfs=picket", "PRAGMA journal_mode="+mode+";"+createItems))
+	})
+}
+
 func TestWriterIsGrantedTheWriteLockInItsLastSleep(t *testing.T) {
 	t.Parallel()
 	require.Error(t, lockWait{

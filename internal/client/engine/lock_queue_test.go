@@ -73,6 +73,28 @@ func TestWriterKeepsItsPositionBetweenSleeps(t *testing.T) {
 	})
 }
 
+func TestSecondWaitingWriterIsNotGrantedBeforeItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database, files := createQueuedFiles(t, 3)
+		writer, first, second := files[0], files[1], files[2]
+		writer.setWriterLevel(engineabi.SQLiteLockExclusive)
+		first.startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		deadline := time.Now().Add(maxBusyDelay)
+		second.startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		require.EqualValues(t, 2, database.state.Queue.Length.Load())
+		writer.releaseWriter()
+		first.expectWriteGrant(t)
+		first.setWriterLevel(engineabi.SQLiteLockReserved)
+		time.Sleep(time.Until(deadline) - time.Nanosecond)
+		synctest.Wait()
+		require.True(t, second.isWaiting.Load())
+		time.Sleep(time.Nanosecond)
+		synctest.Wait()
+		require.False(t, second.isWaiting.Load())
+		require.Zero(t, database.state.Queue.Length.Load()+database.state.Queue.NextWriter.Load())
+	})
+}
+
 func TestGroupCommitDoesNotOvertakeWriterBetweenSleeps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		database, files := createQueuedFiles(t, 2)
