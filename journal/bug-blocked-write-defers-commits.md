@@ -40,20 +40,24 @@ The VFS's callback now resets nothing once a second thread has used the connecti
 - That left C, where SQLite reports no end of a cursor that has started before the refusal. A statement that has locked one database and is blocked on a second holds a snapshot too.
   No public call ends a read transaction beside a counted reader. But at its trace event that reader has accessed nothing, so the callback lowers SQLite's private `nVdbeRead` and `nVdbeWrite`, runs a read whose end releases the snapshot, and restores them.
   It finds those fields by their change at the reset.
+- A model that tested the fix found that a blob's write after the refusal succeeded, and that the later reset rolled it back. A blob has no trace event, and the check of the write lock counted only statements with a text. It now counts writable blobs too, so `sqlite3_blob_open` gives `SQLITE_LOCKED`.
 
 ## What remains
 
 Where the callback may not reset the statement, or the program has replaced it, a write gives `SQLITE_LOCKED` and a query keeps the snapshot (`TestKnownBugOtherThreadKeepsBlockedStatement`).
 The first version did reset it for another thread, which hid that thread's error. A replaced callback gets no event, and a query within an open snapshot takes no lock.
 The next query also keeps the snapshot in a debug build, which asserts the counts, if an authorizer forbids PRAGMAs, or if the blocked statement has the write lock of a third database. These three are from reading.
+A blob's read keeps the snapshot too.
+The refusal covers only the database that has blocked the statement. Such a write to another database succeeds, and the reset rolls it back (`TestKnownBugWriteIsLostBesideStatementBlockedOnOtherDatabase`).
+A prototype checked each database of the connection at a write lock. It also refused the correct write or blob of an SQL function whose statement had only waited for another database, because the VFS cannot tell an executing statement from a blocked one. It was not kept.
 SQLite 3.55 ends a blocked statement itself, and so has none of these cases.
 
 ## Cost
 
-A refused lock and the statement after it visit the connection's prepared statements, as does each statement in PHP and Node.js. Each statement in Node.js also reads the clock twice. This was not measured. While a write of one thread is blocked and not reset, those of other threads on its connection fail. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.
+A refused lock and the statement after it visit the connection's prepared statements, as does each statement in PHP and Node.js. Each statement in Node.js also reads the clock twice. This was not measured. While a write of one thread is blocked and not reset, those of other threads on its connection fail. The refusal of an SQL function's write after a wait now covers its writable blobs. A later `sqlite3_reset` of the blocked statement returns `SQLITE_OK`.
 
 ## Test
 
 `TestWriteCommitsAfterBlockedStatement` fails without the fix, for C, PHP and `node:sqlite`. It and `TestVacuumKeepsTraceCallback` fail with the first version.
 `TestBlockedStatementOfOtherThreadKeepsItsError`, `TestWriteIsRefusedBesideBlockedStatement` and `TestQueryIsCurrentAfterStatementBlockedBesideCursor` fail with the second.
-`TestBlockedStatementLeavesNoSnapshotInWALMode` fails without the change of the counts.
+`TestBlockedStatementLeavesNoSnapshotInWALMode` fails without the change of the counts, and `TestBlobWriteIsRefusedBesideBlockedStatement` without the count of blobs.

@@ -142,6 +142,55 @@ func TestWriteIsRefusedBesideBlockedStatement(t *testing.T) {
 	})
 }
 
+const createDocument, selectDocument = "CREATE TABLE document AS SELECT 'old' AS data", "SELECT data FROM document"
+
+// A blob has no trace event, so no callback resets the blocked statement.
+func TestBlobWriteIsRefusedBesideBlockedStatement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	runForEach(t, journalModes, func(t *testing.T, mode string) {
+		writer := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, mode, "share=host", host.Environment...)
+		writer.runCommand("PRAGMA journal_mode=" + mode + ";" + createItems + ";" + createDocument)
+		other.runCommand("BEGIN IMMEDIATE")
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
+		other.runCommand("ROLLBACK")
+		expectedData := "new"
+		if code := writer.runCommand("blob new"); code != "0" { // SQLite 3.55 ends a blocked statement itself.
+			require.Equal(t, fmt.Sprint(int(sqlite3.ErrLocked)), code)
+			expectedData = "old"
+		}
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("finalize"))
+		require.Equal(t, expectedData, other.runCommand(selectDocument))
+		require.Equal(t, "0", writer.runCommand("blob end"))
+		require.Equal(t, "end", other.runCommand(selectDocument))
+	})
+}
+
+func TestKnownBugWriteIsLostBesideStatementBlockedOnOtherDatabase(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	programPath, host := compileC(t, getSourcePath("test/sqlite/testdata/commands.c")), cluster.NewHost()
+	writes := map[string]string{"blob": "blob new", "thread": "thread try UPDATE document SET data = 'new'"}
+	runForEach(t, []string{"blob", "thread"}, func(t *testing.T, kind string) {
+		writer := startCConnection(t, cluster, programPath, kind, "share=host", host.Environment...)
+		other := startCConnection(t, cluster, programPath, kind+"-other", "share=host", host.Environment...)
+		other.runCommand(createItems)
+		writer.runCommand(createDocument + "; ATTACH 'file:" + kind + "-other?vfs=picket&share=host' AS other")
+		other.runCommand("BEGIN IMMEDIATE")
+		require.Equal(t, fmt.Sprint(sqlclient.CodeBusy), writer.runCommand("step "+insertItem))
+		other.runCommand("ROLLBACK")
+		code := writer.runCommand(writes[kind])
+		writer.runCommand("finalize")
+		var violation error
+		if code == "0" && writer.runCommand(selectDocument) != "new" {
+			violation = errors.New("the write has succeeded, and is not stored")
+		}
+		knownbug.ExpectFailure(t, "the reset of a statement that is blocked on another database rolls a write back", violation)
+	})
+}
+
 func TestKnownBugOtherThreadKeepsBlockedStatement(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)

@@ -145,6 +145,18 @@ static rowless_statements count_rowless_statements(picket_file *file) {
     return result;
 }
 
+// Includes the one that sqlite3_blob_open is starting.
+static int count_writable_blobs(picket_file *file) {
+    const abi_routines *sqlite = &file->vfs->sqlite;
+    int count = 0;
+    for (sqlite3_stmt *statement = NULL;
+         (statement = sqlite->next_stmt(*file->connection, statement));) {
+        count += sqlite->sql(statement) == NULL && sqlite->stmt_busy(statement) &&
+                 !sqlite->stmt_readonly(statement);
+    }
+    return count;
+}
+
 // Returns code, the result of a call by which a statement can start its transaction.
 int picket_watch_blocked_write(picket_file *file, int code) {
     if ((code & 0xff) != ABI_BUSY || file->connection == NULL) {
@@ -155,6 +167,7 @@ int picket_watch_blocked_write(picket_file *file, int code) {
     if (!statements.has_recorded_write) {
         blocked->write = statements.first_write;
         blocked->write_count = statements.write_count;
+        blocked->blob_count = count_writable_blobs(file);
     }
     if (!picket_is_trace_hook_installed(&blocked->hook)) {
         blocked->thread = pthread_self();
@@ -167,7 +180,7 @@ int picket_watch_blocked_write(picket_file *file, int code) {
 }
 
 // Precedes a write lock. It refuses a write that would not commit because no callback has reset a
-// blocked one. SQLITE_BUSY would leave both active.
+// blocked one, as for a blob, which has no trace event. SQLITE_BUSY would leave both active.
 int picket_check_blocked_write(picket_file *file) {
     static const char cause[] = "a write that has got SQLITE_BUSY is still active, expected its "
                                 "sqlite3_reset before the next write";
@@ -177,7 +190,8 @@ int picket_check_blocked_write(picket_file *file) {
     rowless_statements statements = count_rowless_statements(file);
     if (!statements.has_recorded_write) {
         file->blocked.write = NULL;
-    } else if (statements.write_count > file->blocked.write_count &&
+    } else if ((statements.write_count > file->blocked.write_count ||
+                count_writable_blobs(file) > file->blocked.blob_count) &&
                file->vfs->sqlite.get_autocommit(*file->connection)) {
         picket_log(file->vfs, ABI_LOCKED, cause);
         picket_set_thread_error(cause, sizeof cause);

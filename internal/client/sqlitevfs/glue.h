@@ -77,6 +77,7 @@ typedef struct {
     pthread_t thread;    // Of the refusal that has installed hook.
     sqlite3_stmt *write; // It may be NULL or finalized, so only compare it.
     int write_count;     // Of the writes without a row at its refusal.
+    int blob_count;      // Of the writable blobs at its refusal.
     bool may_have_other_thread, is_in_own_statement;
 } picket_blocked_statement;
 

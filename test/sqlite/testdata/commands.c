@@ -4,6 +4,7 @@
 //     serialize PATH    Writes the image of main to PATH, and answers with its size or with NULL.
 //     size              Answers with the xFileSize of main.
 //     backup            Copies one page of main, and answers with the result code.
+//     blob TEXT         Writes TEXT to the blob document.data, and answers with the result code.
 //     step SQL          Steps SQL once, keeps the statement, and answers with the result code.
 //     close             Resets each statement that has a row.
 //     finalize          Finalizes the oldest statement of step, and answers with the result code.
@@ -53,6 +54,14 @@ static void copy_first_page(sqlite3 *connection, char *answer) {
     sqlite3_close(destination);
 }
 
+static int write_blob(sqlite3 *connection, const char *text) {
+    sqlite3_blob *blob;
+    int code = sqlite3_blob_open(connection, "main", "document", "data", 1, 1, &blob);
+    code = code == SQLITE_OK ? sqlite3_blob_write(blob, text, strlen(text), 0) : code;
+    int close_code = sqlite3_blob_close(blob);
+    return code == SQLITE_OK ? close_code : code;
+}
+
 static int count_event(unsigned event, void *event_count, void *statement, void *text) {
     ++*(int *)event_count;
     return 0;
@@ -65,6 +74,8 @@ static void run_line(sqlite3 *connection, const char *line, char *answer) {
         get_file_size(connection, answer);
     } else if (strcmp(line, "backup") == 0) {
         copy_first_page(connection, answer);
+    } else if (strncmp(line, "blob ", strlen("blob ")) == 0) {
+        sprintf(answer, "%d", write_blob(connection, line + strlen("blob ")));
     } else if (strncmp(line, "step ", strlen("step ")) == 0) {
         sqlite3_stmt *statement = NULL;
         sqlite3_prepare_v2(connection, line + strlen("step "), -1, &statement, NULL);
