@@ -10,7 +10,7 @@ The service treats that like a record that does not follow its log, so the same 
 
 On a busy machine with three nodes and `file://`, twelve transactions of 5 MB were restorable after 1.2 to 1.8 s. With an owner or a service of release 0.3.0, twelve took 1.3 to 2.8 s, by the phase of the listing.
 
-**Cost.** One more flag in each forwarded log of protocol version 5, and about 100 bytes for each large transaction. Large transactions that are 1 to 5 s apart now each get a point, for which the nodes read the database.
+**Cost.** A transaction of 4 MB every 0.8 s for 20 s uploaded 109 MB in 17 passes, and 31 MB in 5 before, in one run each. One more flag in each forwarded log of protocol version 5, and about 100 bytes for each large transaction. Large transactions that are 1 to 5 s apart now each get a point, for which the nodes read the database.
 The open bug costs the commits since a large transaction if the cluster is lost before the next point, and the states between the two.
 
 **Tests.** `TestLargeTransactionGetsAPointWithoutAListing`, `TestGapIsReportedOnlyToAServiceThatKnowsIt`, `TestGapReportsReplaceNoChainOfRecords` and `TestGapReportSharesNoLogWithRecords`.
