@@ -117,6 +117,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 
 - [Groups still wait after separate `abandon` commands](bug-abandon-commands-do-not-add-up.md)
 - [A commit was read as absent, and appeared later](bug-abandoned-commit-appears-later.md)
+- [After a restore, an abandoned node froze the map instead of exiting](bug-abandoned-node-freezes-map.md)
 - [A Go open took a database after its context had ended](bug-abandoned-open-takes-database.md)
 - [A short outage ended a Go program with `thread exhaustion`](bug-abandoned-opens-exhaust-threads.md)
 - [Under an address space limit, the agent refused its third worker](bug-agent-address-space.md)
@@ -284,6 +285,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A monitor on an empty directory exited once](bug-joining-monitor-exits.md)
 - [Each open of a journal searched all open files](bug-journal-open-searches-all-files.md)
 - [A killed worker made another worker's commit succeed without being stored](bug-killed-worker-loses-commit.md)
+- [Large commits fail on very slow, overloaded disks](bug-large-commits-fail-on-slow-disks.md)
 - [picket_last_error() called the wrong copy of SQLite](bug-last-error-calls-wrong-sqlite.md)
 - [The routing recipe named another database's owner](bug-last-error-of-another-thread.md)
 - [A refused commit stored a discarded row in an attached database](bug-late-attachment-stores-pending-row.md)
@@ -358,6 +360,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [`db export --commit` and `db resolve` mixed two conflicting commits](bug-resolve-mixes-conflicting-commits.md)
 - [A quick second restart or a delayed heartbeat stopped every group](bug-restart-voids-watermark.md)
 - [The documented restore of disks deleted commits that were in the snapshots](bug-restore-drops-former-members.md)
+- [`restore-map` refuses once the restored nodes have run](bug-restore-map-refuses-after-catch-up.md)
 - [`restore-map` took the map of a node that had missed a restore](bug-restore-map-takes-lost-history.md)
 - [Restored disks hid commits](bug-restored-disks-hide-commits.md)
 - [A node that resumed from a memory snapshot voted without a catch-up](bug-resumed-node-votes.md)

@@ -167,7 +167,8 @@ func formatMonitors(monitors []status.Monitor) string {
 		if len(monitor.ConflictingNodes) > 0 {
 			problems += fmt.Sprintf("; the map is frozen, because the history of %s conflicts with that of the monitors. "+
 				"If the monitors have lost data or were restored, run `picket monitor restore-map`. "+
-				"To discard that history instead, start those nodes on empty directories", placement.JoinNodeNames(monitor.ConflictingNodes))
+				"If restored nodes have run since, first stop them and restore their snapshots again, then add --force, and then start them. "+
+				"To discard the conflicting history instead, start the named nodes on empty directories", placement.JoinNodeNames(monitor.ConflictingNodes))
 		} else if monitor.IsMapObsolete {
 			problems += "; the nodes hold a newer map, see `picket monitor restore-map --help`"
 		}

@@ -114,7 +114,8 @@ func describeConflict(stored []storedMap) error {
 	}
 	slices.Sort(covered)
 	slices.Sort(others)
-	return fmt.Errorf("%w: the disks of %s are of another history than those of %s; stop the nodes whose history is to be discarded, and add --force",
+	return fmt.Errorf("%w: the disks of %s are of another history than those of %s; stop the nodes whose history is to be discarded, and add --force. "+
+		"If those were restored from snapshots, restore the snapshots again before you start them, because an empty directory loses their shards",
 		placement.ErrHistoryConflict, placement.JoinNodeNames(covered), placement.JoinNodeNames(others))
 }
 
