@@ -19,4 +19,4 @@ None. The failed transactions must be repeated.
 
 ## Test
 
-There is none.
+`TestKnownBugLargeCommitsFailOnSlowDisks` is expected to fail. It uses the smaller segments and chunks of the simulation.
