@@ -14,3 +14,14 @@ This covers the worker that made the commit. For the readers of other workers, t
 **By its cause.** The rollback after a failed commit found the session ended, and replaced "outcome unknown" with "repeat the transaction". The cause of a failed commit now lasts until the next transaction.
 
 `TestTransactionsAndOpensWaitForAKilledWorkersCommit` and `TestUnknownOutcomeOutlastsTheAgent` show them.
+
+## After a takeover
+
+A model that recorded histories paused an agent and its workers during a commit, which a successor then adopted. The cause still said "repeat the transaction".
+If the lease had failed before the commit did, `Lease.Suspend` returned that earlier failure, which does not say that the outcome is unknown. So the connection did not keep the cause.
+
+The error of `Suspend` now always wraps `ErrUnknownOutcome`, and the database's failure no longer replaces it during the rollback.
+
+**Cost.** The next `mode=ro` transaction of that process tries to open the database for writing once, as after any unknown outcome.
+
+**Tests.** `TestUnknownOutcomeOutlastsATakeover` and `TestSuspendReportsUnknownOutcomeAfterAnyFailure`.

@@ -225,3 +225,33 @@ func TestUnknownOutcomeOutlastsTheAgent(t *testing.T) {
 		})
 	}
 }
+
+// A successor takes over while the owner is paused during its commit, so the lease can fail before the commit does.
+func TestUnknownOutcomeOutlastsATakeover(t *testing.T) {
+	t.Parallel()
+	for _, journalMode := range []string{"delete", "wal"} {
+		t.Run(journalMode, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
+			host := cluster.NewHost()
+			proxies := startProxies(cluster, host)
+			worker := host.StartClient(harness.Extension, "orders?share=host")
+			worker.MustExecute("PRAGMA journal_mode="+journalMode, "CREATE TABLE item(id)")
+			for _, proxy := range proxies[2:] {
+				proxy.Hold(hasRecords)
+			}
+			waitForResult := startStatements(worker, insertItem(1))
+			waitForFlag(t, "a held record", func() bool {
+				return slices.ContainsFunc(proxies[2:], func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 })
+			})
+			agentID := host.FindAgent()
+			require.NoError(t, syscall.Kill(agentID, syscall.SIGSTOP))
+			resumeAgent := sync.OnceFunc(func() { assert.NoError(t, syscall.Kill(agentID, syscall.SIGCONT)) })
+			defer resumeAgent()
+			cluster.StartClient(harness.Extension, "orders?lock_timeout=60s").MustExecute(insertItem(2))
+			resumeAgent()
+			_, err := waitForResult()
+			require.ErrorContains(t, err, "unknown")
+		})
+	}
+}

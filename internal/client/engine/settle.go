@@ -115,12 +115,12 @@ func (f *file) startTransaction() error {
 // continueTransaction returns nil if the running transaction may use the volume.
 func (f *file) continueTransaction() error {
 	switch err := f.getFailure(); {
+	case f.state.HasFailedCommit && f.isInterrupted(): // A failure of the database must not replace the commit's cause.
+		return errRecentOutage
 	case err != nil:
 		return err
 	case !f.isInterrupted():
 		return f.database.SettleCommit(context.Background())
-	case f.state.HasFailedCommit:
-		return errRecentOutage
 	default:
 		return errInterrupted
 	}

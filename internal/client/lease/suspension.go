@@ -11,14 +11,15 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// Suspend follows the commit at lsn, which has failed with cause but may be stored. It returns that commit's error.
+// Suspend follows the commit at lsn, which has failed with cause but may be stored. It returns that commit's error, which always wraps ErrUnknownOutcome.
 // Until Resume, the lease is neither valid nor renewed, so an owner that has become idle keeps no other from opening the database.
 // After wire.StatusSizeLimit, the caller must call Resume at once.
 func (l *Lease) Suspend(lsn uint64, cause error) error {
-	err := fmt.Errorf("%w: LSN %d: %w", ErrUnknownOutcome, lsn, cause)
+	wrapUnknownOutcome := func(cause error) error { return fmt.Errorf("%w: LSN %d: %w", ErrUnknownOutcome, lsn, cause) }
 	if errors.Is(cause, wire.StatusConflict) || l.GetFailure() != nil {
-		return l.RecordFailure(err)
+		return wrapUnknownOutcome(l.RecordFailure(cause)) // RecordFailure can return an earlier failure.
 	}
+	err := wrapUnknownOutcome(cause)
 	// The operations that get this error have committed nothing, so it must not wrap ErrUnknownOutcome.
 	suspension := fmt.Errorf("%w: %q awaits its next transaction, because %s", cluster.ErrUnavailable, l.Name, err.Error())
 	l.updateState(func(s *state) {
