@@ -47,3 +47,12 @@ The backup's list is unchanged: it reads each database that it copies as a reade
 against 0.29 to 0.65 s for release 0.3.0, in three runs each. It was not measured with 40,000 busy databases. A dead opener delays a list until its lease ends.
 
 **Tests.** `TestListShowsNoCommitThatTheNextOpenDiscards` was expected to fail. `TestListConfirmsACommitWithoutReadingTheLog` covers the cost.
+
+## What remains
+
+A model that tested that change filled all disks, killed one node and paused another. A list of 1,600 databases took 20 to 28 s, against 1.5 to 3.4 s before the change.
+The members that lack a record refuse its copy, and the paused one could still complete the majority. So the confirmation uses each attempt's whole timeout, the read of the log starts
+with an expired context, and its error does not name the full disks. The name is then retried for 10 s. `TestKnownBugListOnFullDisksAwaitsUnresponsiveMember` shows it.
+
+**A failed attempt.** Treating `StatusOverloaded`, which a full disk gives during a compaction, as final after 1 s left the list at 20 and 32 s. With only one node out, it reported 37 names as undecided, where the unchanged program reported none.
+A shorter wait for the copy was not tried: it would also leave names undecided on a cluster that is only slow.

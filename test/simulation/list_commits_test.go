@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // requireDecidedSummary returns the model's summary, which db list and db info must agree on.
@@ -64,5 +66,26 @@ func TestListShowsTheLastCommitAfterAnAbandonedTakeover(t *testing.T) {
 		time.Sleep(2 * s.Lease)
 		s.abandonTakeover("CDE", 0)
 		s.requireEqual("LSN", s.requireDecidedSummary(databases).LSN, expectedLSN)
+	})
+}
+
+// The last record is on A and B. C and D have no space for it, and E does not answer.
+func TestKnownBugListOnFullDisksAwaitsUnresponsiveMember(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		databases := s.startOperator()
+		defer databases.Close()
+		owner := s.openWithLargeRecords(s.model, memberLetters)
+		owner.requireCommit(0, "created")
+		s.fillDisksOfCDE()
+		s.requireError("commit", owner.fillBlocks(0, oversizedBlockCount, 'l'), wire.StatusDiskFull)
+		owner.client.killProcess()
+		time.Sleep(2 * s.Lease)
+		s.getMember('E').getProcess().Pause()
+		defer s.getMember('E').getProcess().Resume()
+		start := time.Now()
+		summaries, _, err := databases.ListDatabases(s.ctx, s.model.name)
+		s.requireSuccess("list", err)
+		s.requireEqual("number of databases", len(summaries), 1)
+		knownbug.ExpectFailure(t, "a list on full disks waits for its timeout", checkEqual(time.Since(start) < timing.OperationTimeout/2, true))
 	})
 }
