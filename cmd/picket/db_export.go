@@ -59,7 +59,7 @@ The export takes no lease. It holds one committed state, also while the owner co
 	command.Flags().BoolVar(&overwrites, "overwrite", false, "replace FILE if it exists")
 	addSnapshotFlag(command, &source.Label)
 	command.Flags().StringVar(&commitID, "commit", "", "export the state after this `ID`, one of the conflicting commits that \"picket db check\" lists")
-	command.Flags().StringSliceVar(&replicas, "replica", nil, "read a shard that \"picket db compare\" lists from only one node, as `INDEX=NODE`; repeat it for further shards")
+	command.Flags().StringArrayVar(&replicas, "replica", nil, "read a shard that \"picket db compare\" lists from only one node, as `INDEX=NODE`; repeat it for further shards")
 	command.MarkFlagsMutuallyExclusive("commit", "snapshot")
 	command.MarkFlagsMutuallyExclusive("commit", "replica")
 	return command

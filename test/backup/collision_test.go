@@ -106,10 +106,12 @@ func TestReplicasWithEqualChecksumsAreComparedAndRepaired(t *testing.T) {
 			require.Equal(t, slices.Contains(nodes, 3), bytes.Contains(content, generateRecord(1)[recordFieldOffset:][:deltatest.FieldSize]), node.GetName())
 		}
 	}
-	for _, replica := range []string{"0", "0=node-9", "200=node-0", "0=node-0,0=node-1"} {
+	for _, replica := range []string{"", "0", "0=node-9", "200=node-0", "0=node-0,0=node-1"} {
 		_, err = exportReplica(replica)
 		require.Error(t, err, replica)
 	}
+	_, err = s.RunPicket("db", "export", "orders", filepath.Join(t.TempDir(), "orders.db"), "--replica", "0=node-0", "--replica", "0=node-1")
+	require.ErrorContains(t, err, "once for each shard")
 
 	output, err = compareReplicas("orders", "--shard", "0", "--keep", "node-2")
 	require.NoError(t, err)
