@@ -19,5 +19,4 @@ The agent cannot see a renewal in another mount namespace until a worker present
 
 `TestReplacedCredentialsEndTheEarlierAccess`, `TestWorkerHasTheAccessOfItsOwnFiles` and `TestRenewalAndRevocationApplyToEachWorkersOwnFiles` show it.
 
-Still open, with and without an agent: an owner that is already running reads its cached pages until its lease ends. `TestRevocationEndsTheCachedReadsOfAnOwner` is the expected failure.
-The fix to try is to renew at once when a server closes a connection, and to end the term when a majority refuses the certificate.
+An owner that was already running read its cached pages until its lease ended. That has [its own fix](bug-revoked-owner-reads-cache.md).

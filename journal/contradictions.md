@@ -53,6 +53,6 @@ A model that compared the two manuals listed these. Each removes a loss, a wrong
 | With group commit, `sqlite_dbpage`, `sqlite_schema` and the backup API wait for pending commits | [They showed commits that failed](bug-first-page-shows-pending-commit.md) |
 | `backup create` downloads the newest state first | It built on damaged objects, and reported success |
 | Connectors refuse a statement beside an unfinished write | [Its success preceded the commit](bug-other-connectors-hide-failed-commits.md) |
-| A write in C beside a statement that has got `SQLITE_BUSY` can give `SQLITE_LOCKED` | [It succeeded and was never stored](bug-blocked-write-defers-commits.md) |
+| A write in C beside a statement that has got `SQLITE_BUSY` can give `SQLITE_LOCKED`, and so can an SQL function's write after a wait | [It succeeded and was never stored](bug-blocked-write-defers-commits.md) |
 | One certificate has a share of a server's connections and pins | [It could take them all](bug-pins-of-one-certificate.md) |
 | A live owner refuses an open after 2 s at the earliest | [An agent's closed database was called locked](bug-retained-lease-refuses-open.md) |

@@ -7,6 +7,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // Only A and B receive records. They suffice in a cluster of three, but not after a fourth member has joined, even before its catch-up.
@@ -29,4 +30,22 @@ func TestPromiseGroupThatGrowsToFourNeedsThreeCopies(t *testing.T) {
 		owner.client.killProcess()
 		unblockCatchUps()
 	})
+}
+
+func TestKnownBugFourthNodeStopsCommitsBesideStoppedOne(t *testing.T) {
+	var violation error
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn(memberLetters)
+		s.getMember('C').killProcess()
+		owner.requireCommit(0, "two copies")
+		unblockCatchUps, added := s.blockCatchUps(), s.nodes[s.NodeCount]
+		added.startProcess()
+		s.requireSuccess("add D", s.waitUntil(func() error { return checkEqual(s.isMember(added.id), true) }))
+		time.Sleep(registrationDelay)
+		violation = owner.fillBlocks(0, 1, 'x')
+		owner.client.killProcess()
+		unblockCatchUps()
+	})
+	knownbug.ExpectFailure(t, "commits wait for the catch-up of a fourth node while one of three is down", violation)
 }

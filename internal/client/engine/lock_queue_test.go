@@ -95,6 +95,21 @@ func TestSecondWaitingWriterIsNotGrantedBeforeItsTimeout(t *testing.T) {
 	})
 }
 
+func TestReaderDoesNotWaitForAnEarlierQueuedWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, files := createQueuedFiles(t, 3)
+		writer, nextWriter, reader := files[0], files[1], files[2]
+		writer.setWriterLevel(engineabi.SQLiteLockExclusive)
+		nextWriter.startWait(engineabi.SQLiteLockReserved, maxBusyDelay)
+		reader.startWait(engineabi.SQLiteLockShared, maxBusyDelay)
+		require.True(t, reader.isWaiting.Load())
+		writer.releaseWriter()
+		nextWriter.expectWriteGrant(t)
+		require.False(t, reader.isWaiting.Load())
+		time.Sleep(grantTimeout)
+	})
+}
+
 func TestGroupCommitDoesNotOvertakeWriterBetweenSleeps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		database, files := createQueuedFiles(t, 2)
