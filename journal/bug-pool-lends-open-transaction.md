@@ -41,6 +41,14 @@ A model that tested applications found that the third version still split a tran
 The signals do not name their request, so the owner now comes from the stack. After the rollback, `PRAGMA query_only` and a wrapper of Django's commit refuse the rest of the transaction.
 An attempt closed the connection instead. It was dropped, because a cursor that the program has kept would hold the closed connection's lock against the next one.
 
+A model that tested the fourth version found five regressions. None was released.
+
+- A `BEGIN` in a late destructor aborted any Python program, because `PyImport_GetModuleDict` is fatal once finalization has dropped the modules. `PySys_GetObject` replaces it (`TestPythonBeginsTransactionDuringFinalization`).
+- A receiver's own transaction was rolled back after the view's `atomic()`. The owner is now compared again after the receivers.
+- An authorizer that denied `PRAGMA` prevented the rollback. That error is now ignored.
+- Only a request ended the refusal, so WSGI middleware that wrote before it called Django failed for good. Now one write and one commit fail.
+- A HikariCP pool that closed in a transaction kept its class loader, because sqlite-jdbc removes the rollback hook before a close. The trace event of the close now releases the proxy (`TestJavaApplicationCanBeRedeployed`).
+
 ## A fix that was undone
 
 If an `sql.Conn` was closed in its transaction after a second call, the driver let the next borrower end that transaction, and otherwise rolled it back and refused the statement.
@@ -59,7 +67,9 @@ In the first two cases, a correct program and a faulty one make the same calls u
   After a rollback, the extension could not know which mode that borrower expects.
 
 In Django, a streaming body or a signal's receiver runs without a handler on the stack, as a job does, so its transaction gets no rollback. `TestDjangoRequestSplitsNoTransaction` has that expected failure.
-After a rollback, `commit()` of the underlying `sqlite3` connection does nothing and raises nothing.
+After a rollback, `commit()` of the underlying `sqlite3` connection does nothing and raises nothing, and a refused write on it does not end the refusal.
+A job that continues after the refusal stores its second half alone: its write looks like that of the next request or its middleware, which must succeed. The same test has those expected failures.
+A kept cursor with unread `RETURNING` rows prevents later commits. Django's connections allow other threads, so the extension does not read that cursor, and fails the write.
 
 Other pools of Java, and Django under ASGI, are not recognized. `TestKnownBugPoolLendsAnOpenTransaction`, `TestKnownBugPoolLendsTransactionOfOneCall`, `TestTransactionEndsWithItsSQLConn` and `TestKnownBugReusedConnectionContinuesFailedBatch` show the three cases.
 

@@ -165,6 +165,15 @@ static int handle_statement_end(unsigned event, void *context, void *statement, 
     return 0;
 }
 
+// sqlite-jdbc removes the rollback hook before a close.
+static int handle_trace(unsigned event, void *context, void *object, void *duration) {
+    if (event != ABI_TRACE_CLOSE) {
+        return handle_statement_end(event, context, object, duration);
+    }
+    picket_forget_borrower(object); // Its proxy would keep the pool's class loader.
+    return 0;
+}
+
 static void handle_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
     picket_forget_borrower(connection);
@@ -177,6 +186,6 @@ static void handle_rollback(void *connection) {
 void picket_watch_java_connection(sqlite3 *connection, const abi_function *slots) {
     picket_forget_borrower(connection); // A closed connection may have had this address.
     picket_set_rollback_hook(connection, slots, handle_rollback);
-    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, handle_statement_end);
+    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE | ABI_TRACE_CLOSE, handle_trace);
     picket_wrap_java_batches(slots);
 }

@@ -6,8 +6,9 @@
 // of the BEGIN. It ends when its response has closed it, and each receiver of request_finished has
 // run. The requests of an ASGIHandler can overlap, and are ignored.
 //
-// After the rollback, a later write could be the rest of that transaction. So writes and commit()
-// fail until the next request or the program's rollback().
+// After the rollback, a later write could be the rest of that transaction. So the first write and
+// the first commit() fail, unless a request or the program's rollback() precedes them. Later ones
+// succeed, because middleware whose write fails would never start the next request.
 #define _GNU_SOURCE
 #include "python_django.h"
 
@@ -40,7 +41,7 @@ static const char wrap_method_script[] =
     "            owner = vars(request).pop('picket_close', None)\n"
     "            for database in list_databases() if owner else []:\n"
     "                if owners.get(id(database.connection)) is owner:\n"
-    "                    database.picket_ending_connection = database.connection\n"
+    "                    database.picket_ending_owner = owner\n"
     "        return original()\n"
     "    request.close = request.picket_close = close\n"
     "    return close\n"
@@ -50,31 +51,48 @@ static const char wrap_method_script[] =
     "    if isinstance(call.get('self'), WSGIHandler) and 'request' in call:\n"
     "        request = call['request']\n"
     "        owners[id(connection)] = vars(request).get('picket_close') or wrap_close(request)\n"
+    "def run_pragma(connection, text):\n"
+    "    with contextlib.suppress(sqlite3.DatabaseError):  # A close or an authorizer.\n"
+    "        cursor = sqlite3.Cursor(connection)\n"
+    "        cursor.row_factory = None\n"
+    "        return cursor.execute('PRAGMA ' + text).fetchall()\n"
     "def refuse_writes(database, connection):\n"
-    "    cursor = sqlite3.Cursor(connection)\n"
-    "    cursor.row_factory = None\n"
-    "    [(was_query_only,)] = cursor.execute('PRAGMA query_only')\n"
-    "    def commit():\n"
-    "        if database.connection is connection:\n"
-    "            raise OperationalError('the end of its request has rolled back the transaction, "
-    "'\n"
-    "                                   'expected a COMMIT within that request')\n"
-    "        return type(database)._commit(database)\n"
+    "    was_query_only = run_pragma(connection, 'query_only') == [(1,)]\n"
+    "    def restore_query_only():\n"
+    "        if run_statement in database.execute_wrappers:\n"
+    "            database.execute_wrappers.remove(run_statement)\n"
+    "            if database.connection is connection:\n"
+    "                run_pragma(connection, f'query_only = {was_query_only:d}')\n"
+    "    def run_statement(execute, *values):\n"
+    "        try:\n"
+    "            return execute(*values)\n"
+    "        except OperationalError as error:\n"
+    "            if 'attempt to write a readonly database' in str(error):\n"
+    "                restore_query_only()\n"
+    "            raise\n"
     "    def accept_writes():\n"
     "        del database._commit, database._rollback, database.picket_accept_writes\n"
+    "        restore_query_only()\n"
+    "    def commit():\n"
+    "        accept_writes()\n"
     "        if database.connection is connection:\n"
-    "            with contextlib.suppress(sqlite3.ProgrammingError):  # It is closed.\n"
-    "                connection.execute(f'PRAGMA query_only = {was_query_only}')\n"
+    "            raise OperationalError(\n"
+    "                'the end of its request has rolled back the transaction, '\n"
+    "                'expected a COMMIT within that request')\n"
+    "        return database._commit()\n"
     "    def rollback():\n"
     "        accept_writes()\n"
     "        return database._rollback()\n"
-    "    connection.execute('PRAGMA query_only = 1')\n"
+    "    run_pragma(connection, 'query_only = 1')\n"
+    "    database.execute_wrappers.insert(0, run_statement)  # The program pops its own.\n"
     "    database._commit, database._rollback = commit, rollback\n"
     "    database.picket_accept_writes = accept_writes\n"
     "def end_transactions():\n"
     "    for database in list_databases():\n"
-    "        connection = vars(database).pop('picket_ending_connection', None)\n"
-    "        if (isinstance(connection, sqlite3.Connection) and connection is database.connection\n"
+    "        owner = vars(database).pop('picket_ending_owner', None)\n"
+    "        connection = database.connection if owner else None\n"
+    "        if (isinstance(connection, sqlite3.Connection)\n"
+    "                and owners.get(id(connection)) is owner\n"
     "                and database.autocommit and not database.in_atomic_block\n"
     "                and has_transaction(connection)):\n"
     "            end_refusal(database)\n"
@@ -124,8 +142,12 @@ bool picket_record_django_owner(void *connection, const char *sql) {
     if (sql != NULL && kind != STATEMENT_BEGIN && kind != STATEMENT_SAVEPOINT) {
         return true;
     }
-    void *backend = CALL_HOST(void *, "PyDict_GetItemString", (void *, const char *))(
-        CALL_HOST(void *, "PyImport_GetModuleDict", (void))(), "django.db.backends.sqlite3.base");
+    // PyImport_GetModuleDict would abort in a destructor that runs late in the finalization.
+    void *modules = CALL_HOST(void *, "PySys_GetObject", (const char *))("modules");
+    void *backend = modules == NULL
+                        ? NULL
+                        : CALL_HOST(void *, "PyDict_GetItemString", (void *, const char *))(
+                              modules, "django.db.backends.sqlite3.base");
     if (backend == NULL || picket_watch_connection(connection) == CONNECTION_IN_TRANSACTION) {
         return true;
     }

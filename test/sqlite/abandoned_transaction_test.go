@@ -83,13 +83,45 @@ func TestDjangoRequestSplitsNoTransaction(t *testing.T) {
 	runForEach(t, journalModes, func(t *testing.T, mode string) {
 		command := newCommand("django_transactions", mode)
 		command.Dir, command.Env = getSourcePath("test/sqlite/testdata"), append(command.Env, "DATABASE_URI=file:"+mode+"?vfs=picket")
+		rowCounts := strings.Fields(runCommand(t, command))
+		require.Len(t, rowCounts, 4)
+		for index, trigger := range []string{"an ignored error", "another request", "a denied PRAGMA"} {
+			var violation error
+			if rowCount := rowCounts[1+index]; rowCount != "0" {
+				require.Equal(t, "1", rowCount)
+				violation = errors.New("the second half is stored alone")
+			}
+			knownbug.ExpectFailure(t, "a job continues a view's rolled-back transaction after "+trigger, violation)
+		}
 		var violation error
-		if rowCount := strings.TrimSpace(runCommand(t, command)); rowCount != "1" {
+		if rowCount := rowCounts[0]; rowCount != "1" {
 			require.Equal(t, "0", rowCount)
 			violation = errors.New("the next request's write has returned without a commit")
 		}
 		knownbug.ExpectFailure(t, "a transaction that a streaming response has begun passes to the next request", violation)
 	})
+}
+
+// The interpreter frees a context variable after its dictionary of modules.
+const pythonLateDestructorScript = `import contextvars, sqlite3, sys
+loader = sqlite3.connect(':memory:')
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+class Store:
+    def __init__(self):
+        self.connection = sqlite3.connect('file:orders?vfs=picket', uri=True, isolation_level=None)
+    def __del__(self):
+        for sql in ('BEGIN', 'CREATE TABLE item AS SELECT 1 AS value', 'COMMIT'):
+            self.connection.execute(sql)
+        self.connection.close()
+variable = contextvars.ContextVar('store')
+variable.set(Store())`
+
+func TestPythonBeginsTransactionDuringFinalization(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	runCommand(t, cluster.NewCommand(harness.RequirePython(t), "-c", pythonLateDestructorScript, harness.BuildExtension(t)))
+	expectStored(cluster, "orders", countItems, "1")
 }
 
 // The blob fails the close, after which PHP frees the object to which the connection's authorizer refers.

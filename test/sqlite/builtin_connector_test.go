@@ -107,3 +107,32 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 	})
 	expectStored(cluster, "refused", countItems, "0")
 }
+
+// The first iterator ends without its loop's iterator, so that loop counts as running.
+const nodeStaleLoopScript = `const { DatabaseSync } = require('node:sqlite');
+new DatabaseSync(':memory:', { allowExtension: true }).loadExtension(process.argv[1]);
+const database = new DatabaseSync('file:orders?vfs=picket');
+database.exec('CREATE TABLE item(value); INSERT INTO item VALUES (1), (1)');
+const statement = database.prepare('UPDATE item SET value = 1 RETURNING value');
+const first = statement.iterate();
+first[Symbol.iterator]().next();
+first.return();
+const second = statement.iterate();
+second.next();
+let result = 'accepted';
+try { database.exec('INSERT INTO item VALUES (2)'); } catch { result = 'refused'; }
+require('node:fs').writeSync(1, result);
+process.exit();`
+
+func TestKnownBugNodeDefersWriteAfterStaleLoop(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, "--monitors", "1")
+	result := runCommand(t, cluster.NewCommand(requireNodeWithSQLite(t), "--no-warnings", "-e", nodeStaleLoopScript, harness.BuildExtension(t)))
+	expectStored(cluster, "orders", countItems, "2")
+	var violation error
+	if result != "refused" {
+		require.Equal(t, "accepted", result)
+		violation = errors.New("the write has returned without a commit")
+	}
+	knownbug.ExpectFailure(t, "Node.js accepts a write beside an unfinished one after a loop's iterator was dropped", violation)
+}

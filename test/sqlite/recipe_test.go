@@ -48,10 +48,10 @@ func TestJavaApplicationCanBeRedeployed(t *testing.T) {
 	creator.executeStatements(createItems)
 	creator.close()
 	arguments := []string{
-		"-XX:-UsePerfData", "--add-opens=java.sql/java.sql=ALL-UNNAMED", getSourcePath("test/sqlite/testdata/Redeployment.java"),
-		harness.BuildExtension(t), "file:orders?vfs=picket",
+		"-XX:-UsePerfData", "-XX:SoftRefLRUPolicyMSPerMB=0", "--add-opens=java.sql/java.sql=ALL-UNNAMED",
+		getSourcePath("test/sqlite/testdata/Redeployment.java"), harness.BuildExtension(t), "file:orders?vfs=picket",
 	}
-	for _, name := range []string{"slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
+	for _, name := range []string{"HikariCP", "slf4j-api", "slf4j-nop", "sqlite-jdbc"} {
 		arguments = append(arguments, requireInstalledPath(t, "/usr/share/java/"+name+".jar"))
 	}
 	runCommand(t, cluster.NewCommand(harness.RequireTool(t, "java"), arguments...))

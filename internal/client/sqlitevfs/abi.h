@@ -88,6 +88,7 @@ enum {
 
     ABI_TRACE_STMT = 1,
     ABI_TRACE_PROFILE = 2,
+    ABI_TRACE_CLOSE = 8,
     ABI_TXN_NONE = 0,
     ABI_TXN_READ = 1,
     ABI_TXN_WRITE = 2,

@@ -10,8 +10,22 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
+import javax.sql.DataSource;
 
 public class Redeployment {
+    static void closePoolInTransaction(ClassLoader loader, String uri) throws Exception {
+        var source = loader.loadClass("org.sqlite.SQLiteDataSource").getConstructor().newInstance();
+        source.getClass().getMethod("setUrl", String.class).invoke(source, "jdbc:sqlite:" + uri);
+        try (var pool = (AutoCloseable) loader.loadClass("com.zaxxer.hikari.HikariDataSource").getConstructor().newInstance()) {
+            pool.getClass().getMethod("setDataSource", DataSource.class).invoke(pool, source);
+            pool.getClass().getMethod("setMaximumPoolSize", int.class).invoke(pool, 1);
+            try (var connection = ((DataSource) pool).getConnection(); var statement = connection.createStatement()) {
+                statement.executeUpdate("BEGIN");
+                statement.executeUpdate("DELETE FROM item");
+            }
+        }
+    }
+
     static void runApplication(String extensionPath, String uri, URL[] jars) throws Exception {
         try (var loader = new URLClassLoader(jars, ClassLoader.getPlatformClassLoader())) {
             var driver = (Driver) loader.loadClass("org.sqlite.JDBC").getConstructor().newInstance();
@@ -28,6 +42,7 @@ public class Redeployment {
                     statement.execute("INSERT INTO item(value) VALUES ('stored')"); // The wrapper has rolled back.
                 }
             }
+            closePoolInTransaction(loader, uri);
         }
         // Only a class of the driver's own loader could deregister it.
         var drivers = DriverManager.class.getDeclaredField("registeredDrivers");

@@ -1,11 +1,13 @@
 """Checks which transactions the end of a request rolls back, with the settings of examples/django.
 
-It prints how many rows a request stores after a streaming response has left a transaction open.
+It prints how many rows a request stores after a streaming response has left a transaction open,
+and then how many a job stores of a rolled-back transaction in each of three cases.
 
 Usage: django_transactions.py JOURNAL_MODE
 """
 
 import io
+import sqlite3
 import sys
 from typing import Any, Callable, Iterator
 from unittest import TestCase
@@ -13,7 +15,7 @@ from unittest import TestCase
 from django.conf import settings  # type: ignore
 from django.core.signals import request_finished  # type: ignore
 from django.core.wsgi import get_wsgi_application  # type: ignore
-from django.db import OperationalError, connection  # type: ignore
+from django.db import OperationalError, connection, transaction  # type: ignore
 from django.http import HttpResponse, StreamingHttpResponse  # type: ignore
 from django.urls import path  # type: ignore
 
@@ -75,6 +77,15 @@ def commit_transaction(**_: object) -> None:
     connection.commit()
 
 
+def begin_in_receiver(**_: object) -> None:
+    begin_transaction()
+
+
+def deny_pragmas() -> None:
+    connection.ensure_connection()
+    connection.connection.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY * (action == sqlite3.SQLITE_PRAGMA))
+
+
 def abandon_beside_cursor() -> None:
     begin_transaction()
     insert_row()
@@ -109,6 +120,32 @@ for end_refusal in (connection.rollback, connection.close, lambda: run_request(l
     connection.commit()
     assert take_row_count() == 1, "the rest of an abandoned transaction"
 
+    run_request(begin_transaction)
+    end_refusal()
+    insert_row()
+    connection.commit()
+    assert take_row_count() == 1, "the end of the refusal before a write"
+
+run_request(begin_transaction)
+assertions.assertRaises(OperationalError, insert_row)
+insert_row()
+assertions.assertRaises(OperationalError, connection.commit)
+connection.commit()
+assert not connection.execute_wrappers
+assert take_row_count() == 1, "middleware that writes before each request"
+
+request_finished.connect(begin_in_receiver)
+run_request(transaction.atomic(insert_row))
+request_finished.disconnect(begin_in_receiver)
+connection.commit()
+assert take_row_count() == 2, "a receiver's transaction after atomic()"
+
+deny_pragmas()
+run_request(begin_transaction)
+assertions.assertRaises(OperationalError, connection.commit)
+run_request(insert_row)
+assert take_row_count() == 1, "an authorizer"
+
 cursors: list[Any] = []
 run_request(abandon_beside_cursor)
 run_request(insert_row)
@@ -117,4 +154,18 @@ assert take_row_count() == 1, "an unread cursor"
 
 run_request(lambda: StreamingHttpResponse(abandon_in_body()))
 run_request(insert_row)
+print(take_row_count())
+
+run_request(begin_transaction)
+assertions.assertRaises(OperationalError, transaction.atomic(insert_row))
+insert_row()
+print(take_row_count())
+
+run_request(begin_transaction)
+run_request(insert_row)
+print(take_row_count())
+
+deny_pragmas()
+run_request(begin_transaction)
+insert_row()
 print(take_row_count())
