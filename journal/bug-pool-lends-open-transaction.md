@@ -49,6 +49,8 @@ A model that tested the fourth version found five regressions. None was released
 - Only a request ended the refusal, so WSGI middleware that wrote before it called Django failed for good. Now one write and one commit fail.
 - A HikariCP pool that closed in a transaction kept its class loader, because sqlite-jdbc removes the rollback hook before a close. The trace event of the close now releases the proxy (`TestJavaApplicationCanBeRedeployed`).
 
+A model that tested those fixes found one more, also unreleased. `query_only` stayed on if a program restored a saved copy of `execute_wrappers`, because membership in that list was the flag of the refusal. It now has its own flag (`TestDjangoRequestSplitsNoTransaction`). Without the wrapper, writes fail until the next request, `commit()` or `rollback()`.
+
 ## A fix that was undone
 
 If an `sql.Conn` was closed in its transaction after a second call, the driver let the next borrower end that transaction, and otherwise rolled it back and refused the statement.

@@ -134,6 +134,12 @@ connection.commit()
 assert not connection.execute_wrappers
 assert take_row_count() == 1, "middleware that writes before each request"
 
+saved_wrappers = connection.execute_wrappers[:]
+run_request(begin_transaction)
+connection.execute_wrappers = saved_wrappers
+run_request(insert_row)
+assert take_row_count() == 1, "a restored copy of execute_wrappers"
+
 request_finished.connect(begin_in_receiver)
 run_request(transaction.atomic(insert_row))
 request_finished.disconnect(begin_in_receiver)
