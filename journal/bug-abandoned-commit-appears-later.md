@@ -22,6 +22,13 @@ If the lease had failed before the commit did, `Lease.Suspend` returned that ear
 
 The error of `Suspend` now always wraps `ErrUnknownOutcome`, and the database's failure no longer replaces it during the rollback.
 
-**Cost.** The next `mode=ro` transaction of that process tries to open the database for writing once, as after any unknown outcome.
+A model that tested this fix found a regression, which was not released. The next `mode=ro` transaction of the fenced process opened the database for writing to settle that commit, and evicted a successor that was paused beyond its lease.
+If the commit's lease has failed, the reader now reads first, and opens nothing if its log has a decided record at the commit's LSN.
+
+Two simpler conditions would be wrong. `ErrTakenOver` can follow a barrier that only a minority has, and a later open can then still adopt the commit. The volume's LSN omits the writer's own empty records, so the engine takes the LSN from the commit's error.
+
+**Cost.** If that record is undecided, the reader reads the end of the log twice.
+
+**What remains.** The reader still settles by an open, which evicts a successor whose lease has lapsed, in three cases: the commit has failed before its lease did, the agent has restarted and so lost the LSN, or no record at that LSN is decided.
 
 **Tests.** `TestUnknownOutcomeOutlastsATakeover` and `TestSuspendReportsUnknownOutcomeAfterAnyFailure`.

@@ -227,6 +227,7 @@ func TestUnknownOutcomeOutlastsTheAgent(t *testing.T) {
 }
 
 // A successor takes over while the owner is paused during its commit, so the lease can fail before the commit does.
+// The successor's open has settled that commit, so a reader of the fenced agent needs no lease.
 func TestUnknownOutcomeOutlastsATakeover(t *testing.T) {
 	t.Parallel()
 	for _, journalMode := range []string{"delete", "wal"} {
@@ -248,10 +249,22 @@ func TestUnknownOutcomeOutlastsATakeover(t *testing.T) {
 			require.NoError(t, syscall.Kill(agentID, syscall.SIGSTOP))
 			resumeAgent := sync.OnceFunc(func() { assert.NoError(t, syscall.Kill(agentID, syscall.SIGCONT)) })
 			defer resumeAgent()
-			cluster.StartClient(harness.Extension, "orders?lock_timeout=60s").MustExecute(insertItem(2))
+			successor := cluster.StartClient(harness.Extension, "orders?lock_timeout=60s")
+			successor.MustExecute(insertItem(2))
 			resumeAgent()
 			_, err := waitForResult()
 			require.ErrorContains(t, err, "unknown")
+
+			const selectItems = "SELECT group_concat(id) FROM item"
+			expectedItems := successor.MustExecute(selectItems)
+			for _, proxy := range proxies[2:] {
+				proxy.Hold(nil)
+			}
+			successor.Pause()
+			time.Sleep(4 * time.Second) // The successor's lease lapses.
+			host.StartClient(harness.Extension, "orders?share=host&mode=ro").ExpectOutput(selectItems, expectedItems)
+			successor.Resume()
+			successor.MustExecute(insertItem(3))
 		})
 	}
 }

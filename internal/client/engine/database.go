@@ -243,7 +243,7 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 	}
 	err := transaction.Commit()
 	if errors.Is(err, quorum.ErrUnknownOutcome) {
-		d.unsettledCommit = &unknownCommit{ownerAddress: d.ownerAddress}
+		d.unsettledCommit = &unknownCommit{ownerAddress: d.ownerAddress, fencedLSN: parseFencedLSN(err)}
 		unsettledCommits.Store(d.key, d.unsettledCommit)
 		d.state.Status.Or(engineabi.StatusUnsettled)
 		d.state.Status.Add(engineabi.StatusGenerationUnit)

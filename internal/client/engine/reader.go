@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/pumice-fleetworks/picket/internal/client/btree"
@@ -65,9 +66,25 @@ func (f *file) beginRead() error {
 }
 
 func (f *file) advanceVolume() error {
+	// A decided record at fencedLSN fixes the commit's outcome, so no open has to evict a successor.
+	// quorum.ErrTakenOver alone does not: the successor's barrier may be on a minority.
+	if fencedLSN := f.database.getFencedLSN(); fencedLSN != 0 {
+		switch err := f.readLastCommit(); {
+		case err == nil && f.database.volume.GetLogMark().LSN >= fencedLSN:
+			return nil
+		case err == nil:
+			f.endRead()
+		case !errors.Is(err, quorum.ErrNotFound):
+			return err
+		}
+	}
 	if err := f.database.settleOwnCommit(); err != nil {
 		return err
 	}
+	return f.readLastCommit()
+}
+
+func (f *file) readLastCommit() error {
 	hasChanged, err := f.database.volume.BeginRead(context.Background())
 	f.isReading, f.hasNewState = err == nil, f.hasNewState || hasChanged
 	return err

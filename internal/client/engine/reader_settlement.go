@@ -32,7 +32,15 @@ func (f *file) awaitEarlierCommits(hasFailedCommit bool) error {
 	return nil
 }
 
-// settleOwnCommit precedes each transaction of a reader. A reader takes a record that a majority
+// getFencedLSN returns the fencedLSN of the process's unsettled commit, or 0 without one.
+func (d *Database) getFencedLSN() uint64 {
+	if commit, isUnsettled := unsettledCommits.Load(d.key); isUnsettled && !d.isSnapshot {
+		return commit.(*unknownCommit).fencedLSN
+	}
+	return 0
+}
+
+// settleOwnCommit precedes a transaction of a reader. A reader takes a record that a majority
 // lacks for absent, whereas the process's next write could still adopt it.
 func (d *Database) settleOwnCommit() error {
 	commit, isUnsettled := unsettledCommits.Load(d.key)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -22,6 +23,17 @@ var errInterrupted = errors.New("a failed group commit or a commit with an unkno
 type unknownCommit struct {
 	// ownerAddress is that of the lease under which the commit was made.
 	ownerAddress string
+	// fencedLSN is the commit's LSN if its lease has failed, or else 0.
+	fencedLSN uint64
+}
+
+// parseFencedLSN returns the LSN that the error of lease.Suspend names if the lease has failed, or else 0.
+// The volume's own LSN is no substitute: it omits the writer's empty records.
+func parseFencedLSN(err error) (lsn uint64) {
+	if _, suffix, isFound := strings.Cut(err.Error(), quorum.ErrUnknownOutcome.Error()); isFound && errors.Is(err, quorum.ErrFailed) {
+		_, _ = fmt.Sscanf(suffix, ": LSN %d:", &lsn)
+	}
+	return lsn
 }
 
 // HasUnsettledCommit reports whether SettleCommit would wait for the cluster.
