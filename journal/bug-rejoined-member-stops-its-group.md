@@ -24,6 +24,9 @@ None was measured. No message or format changes.
 
 The group still waits if the new member has lost power, or has never been in the group. Nothing then tells its disk from one that has lost a vote. `TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup` and `TestKnownBugNewMemberThatRestartsStopsItsGroup` show the two cases.
 
+Seed 34001328 of `TestSeeds` reaches it in a group of three, where one lost disk suffices: a new member loses power before its first catch-up, and another member is then wiped.
+`TestKnownBugNewMemberThatRestartsStopsItsGroupOfThree` shows that. No fix was built.
+
 ## Tests
 
 `TestRegressionRejoinedMemberWithProvenDiskRestoresItsGroup` was expected to fail. `TestRuleRejoinedMemberWithOldDiskHidesNoCommit` fails if the stored generation counts without the proof.

@@ -83,3 +83,26 @@ func TestKnownBugNewMemberThatRestartsStopsItsGroup(t *testing.T) {
 		knownbug.ExpectFailure(t, "a new member that restarts stops its group", checkEqual(countUnavailableGroups(s, true), 0))
 	})
 }
+
+// In a group of three, one lost disk suffices: A and the replaced C do not stand for a new member that may have voted.
+func TestKnownBugNewMemberThatRestartsStopsItsGroupOfThree(t *testing.T) {
+	countUnavailableGroups := func(s *scenario, restartsNewMember bool) int {
+		s.createStripes()
+		unblock := s.blockCatchUps()
+		s.replaceCWithD()
+		if restartsNewMember {
+			s.getMember('D').cutPower()
+			s.getMember('D').startProcess()
+		}
+		s.restartOnDisk('B', nil)
+		unblock()
+		time.Sleep(recoveryTimeout)
+		return s.evaluateStatus().Groups.Unavailable
+	}
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.requireEqual("unavailable groups without the restart", countUnavailableGroups(s, false), 0)
+	})
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		knownbug.ExpectFailure(t, "a new member that restarts stops a group of three", checkEqual(countUnavailableGroups(s, true), 0))
+	})
+}
