@@ -337,7 +337,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The first open with reacquire=1 waits for a running commit](bug-reacquiring-open-waits-for-commit.md)
 - [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
-- [A read waited for a stalled read-ahead, and then for its own timeout](bug-read-waits-for-stalled-read-ahead.md)
+- [A read waits for a stalled read-ahead, and then for its own timeout](bug-read-waits-for-stalled-read-ahead.md)
 - [A `mode=ro` open discarded the cached blocks of a closed database](bug-reader-discards-cached-blocks.md)
 - [One dead node or one stalled disk failed reads without a lease](bug-reader-fails-beside-one-faulty-node.md)
 - [A reader did not notice that its name had other content](bug-reader-misses-other-content.md)

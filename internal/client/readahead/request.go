@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
-	"github.com/pumice-fleetworks/picket/internal/client/timing"
 )
 
 type pendingRequest struct {
@@ -65,23 +64,15 @@ func (r *Tracker) finishRequest(request *pendingRequest) {
 }
 
 // WaitForBlock waits for the request in flight that includes block, and reports whether there was one.
-// A stalled request is bypassed, so that a read does not wait for its timeouts and then for those of its own request.
 func (r *Tracker) WaitForBlock(block uint64) bool {
 	r.mutex.Lock()
 	request := r.findRequestLocked(block)
 	r.mutex.Unlock()
-	if request == nil {
-		return false
+	if request != nil {
+		defer r.Meter.StartRead().FinishWait()
+		<-request.done
 	}
-	defer r.Meter.StartRead().FinishWait()
-	select {
-	case <-request.done:
-	case <-time.After(timing.TransferResendTimeout):
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		request.isBypassed = true
-	}
-	return true
+	return request != nil
 }
 
 func (r *Tracker) findRequestLocked(block uint64) *pendingRequest {
