@@ -117,7 +117,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 
 - [Groups still wait after separate `abandon` commands](bug-abandon-commands-do-not-add-up.md)
 - [A commit was read as absent, and appeared later](bug-abandoned-commit-appears-later.md)
-- [After a restore, an abandoned node froze the map instead of exiting](bug-abandoned-node-freezes-map.md)
+- [After a restore, an abandoned node freezes the map instead of exiting](bug-abandoned-node-freezes-map.md)
 - [A Go open took a database after its context had ended](bug-abandoned-open-takes-database.md)
 - [A short outage ended a Go program with `thread exhaustion`](bug-abandoned-opens-exhaust-threads.md)
 - [Under an address space limit, the agent refused its third worker](bug-agent-address-space.md)

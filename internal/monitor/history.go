@@ -98,26 +98,11 @@ func (l *leader) checkPosition(heartbeat *wire.Heartbeat, now time.Time) error {
 	if l.current.History.CoversPosition(report.GetPosition()) {
 		return nil
 	}
-	if isAbandonedDisk(l.current, heartbeat) {
-		return wire.StatusLostHistory
-	}
 	// A later leader may have written that position. The next change asks the store.
 	l.needsPlan = l.needsPlan || l.conflicts[report.Node].time.IsZero()
 	l.conflicts[report.Node] = conflictingHeartbeat{now, heartbeat.Address}
 	return fmt.Errorf("%w: %s is at history position %v, which the monitors at %v have not written; see `picket status`",
 		wire.StatusDenied, report.Node.GetName(), report.GetPosition(), l.current.GetPosition())
-}
-
-// isAbandonedDisk reports whether a recovery in m has given up the sender of heartbeat, and its disk does not descend from that recovery.
-// The operator has then already chosen between the histories. A disk that does descend from it shows that the monitors were restored.
-func isAbandonedDisk(m *placement.Map, heartbeat *wire.Heartbeat) bool {
-	row := m.GetNode(heartbeat.Report.Node)
-	if row == nil || row.BootID != placement.GivenUpBootID || heartbeat.DiskHistory.GetPosition() != heartbeat.Report.GetPosition() {
-		return false
-	}
-	return slices.ContainsFunc(m.History.Timelines, func(timeline placement.Timeline) bool {
-		return timeline.IsRecovery && timeline.FirstTick == row.BootVersion && heartbeat.DiskHistory.ExcludesTimeline(timeline)
-	})
 }
 
 // isFrozen reports whether only a wire.RestoreMap may change the map.

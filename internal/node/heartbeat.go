@@ -40,7 +40,6 @@ func (n *Node) runHeartbeats() {
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID
 		request.Zone, request.Weight = n.options.Zone, n.options.Weight
-		request.DiskHistory = n.disk.GetDiskHistory().GetAnnouncement()
 		n.addDiskReport(request, trigger)
 		if failureCount > 0 {
 			n.notifyWitnesses()
@@ -51,10 +50,6 @@ func (n *Node) runHeartbeats() {
 		}
 		err := n.awaitHeartbeat(n.sendHeartbeat(monitors[monitorIndex], request, updates))
 		if n.ctx.Err() != nil || !n.handleMonitorUpdates(updates) {
-			return
-		}
-		if errors.Is(err, wire.StatusLostHistory) {
-			n.options.OnFatalError(diskhistory.ErrMissedRecovery)
 			return
 		}
 		if err == nil {

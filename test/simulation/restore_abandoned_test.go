@@ -41,25 +41,26 @@ func (s *scenario) restartMonitorsRepeatedly(electionCount int) {
 	}
 }
 
-func TestAbandonedNodeExitsAfterARestoreWithEmptyMonitors(t *testing.T) {
+func TestKnownBugAbandonedNodeFreezesTheMapAfterARestoreWithEmptyMonitors(t *testing.T) {
 	for name, electionCount := range map[string]int{"same timeline": 0, "unknown timeline": 3} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.restoreAndAbandonE(electionCount)
-				s.requireRefusedStarts(s.getMember('E'))
-				s.restartMembers("A")
-				s.restartMembers("B")
-				s.requireStoredValue('N')
+				host := s.getMember('E')
+				s.requireEqual("the disk is refused", s.countRefusedStarts(host) > 0, true)
+				knownbug.ExpectFailure(t, "an abandoned node freezes the map instead of exiting", checkEqual(s.isConflicting(host), false))
 				s.restartOnEmptyDisks("E")
+				s.requireSuccess("end the freeze", s.waitUntil(func() error { return checkEqual(s.isConflicting(host), false) }))
 				s.waitForHealth(status.Healthy)
+				s.requireStoredValue('N')
 			})
 		})
 	}
 }
 
-// Only E runs, so no other node can freeze the map. After 9 elections, its heartbeat lacks the recovery's timeline.
+// Only E runs, so no other node can freeze the map.
 func TestRestoredMonitorsFreezeForTheNewDiskOfAnAbandonedNode(t *testing.T) {
-	for name, electionCount := range map[string]int{"announced recovery": 0, "earlier recovery": 9} {
+	for name, electionCount := range map[string]int{"no election": 0, "nine elections": 9} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
 				s.restoreAndAbandonE(0)

@@ -18,8 +18,6 @@ import (
 var (
 	// ErrLostHistory is the fatal error of a process whose disk may have commits that the cluster has given up.
 	ErrLostHistory = errors.New("the data directory may have lost commits, which would replace newer ones")
-	// ErrMissedRecovery is the ErrLostHistory of a disk that a recovery has not surveyed.
-	ErrMissedRecovery = fmt.Errorf("%w: it has missed a `picket node abandon` or `accept-old-disk`; start the node on the disk that it had then, or on an empty directory", ErrLostHistory)
 	// ErrHistoryChanged ends a process that has followed another history than the monitors do now. It has written nothing, so a new one can join.
 	ErrHistoryChanged = errors.New("the monitors have changed to another history")
 	// ErrPositionHeld refuses a later position after Tracker.HoldPosition.
@@ -121,7 +119,7 @@ func (t *Tracker) checkRecoveries(history *placement.History) error {
 	if !history.HasMissedRecovery(t.GetDiskHistory().GetPosition(), t.GetRecoveryID()) {
 		return nil
 	}
-	return ErrMissedRecovery
+	return fmt.Errorf("%w: it has missed a `picket node abandon` or `accept-old-disk`; start the node on the disk that it had then, or on an empty directory", ErrLostHistory)
 }
 
 // AdoptHistory advances to the history of a server if that is later. It does no I/O.

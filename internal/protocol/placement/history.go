@@ -108,11 +108,6 @@ func (h *History) HasMissedRecovery(position HistoryPosition, recoveryID uint64)
 	})
 }
 
-// ExcludesTimeline reports whether h proves that timeline is none of its own. A suffix proves nothing about the ticks before its first timeline.
-func (h *History) ExcludesTimeline(timeline Timeline) bool {
-	return h.listTimelines()[0].FirstTick <= timeline.FirstTick && h.findTimeline(timeline.ID) < 0
-}
-
 // GetSuffix returns h without the timelines that have ended before tick.
 func (h *History) GetSuffix(tick uint64) History {
 	index := max(len(h.Timelines)-1, 0)

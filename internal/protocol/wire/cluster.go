@@ -207,8 +207,6 @@ type Heartbeat struct {
 	// Zone and Weight are those of the node's configuration. A Weight of 0 selects the size of the disk.
 	Zone   string
 	Weight uint32
-	// DiskHistory is the announcement of the history that leads to Report.Position. It is zero from release 0.3.0.
-	DiskHistory placement.History
 }
 
 // CodeFields implements codec.Value.
@@ -225,9 +223,6 @@ func (h *Heartbeat) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &h.Weight)
 	} else {
 		codec.CodeInteger(c, new(uint64)) // Release 0.2.1 has an optional bound of the next incarnation here.
-	}
-	if c.HasVersion(version5) {
-		h.DiskHistory.CodeFields(c)
 	}
 }
 
