@@ -23,6 +23,21 @@ Two later comparisons with `35f76b0e` used the same method on a busier host:
 
 In both, the whole run took 3% more CPU time. The pool's runs follow the [change of the lock queue](bug-busy-error-precedes-timeout.md), and their storage CPU per commit varied by a tenth.
 
+## The release
+
+The first command ran again for `35f76b0e` and `99ac3b64`, on a quiet host. Later commits do not change a successful commit's path.
+
+| Phase | Figure | 0.3.0 | With the fixes |
+|---|---|---|---|
+| Saturated | Commits/s | 68,300 (64,800-69,400) | 65,400 (64,800-68,000) |
+| | p99, ms | 3.42 (3.38-4.10) | 3.80 (3.59-3.80) |
+| | Storage CPU per commit, µs | 28.6 (28.3-32.9) | 30.4 (29.6-30.7) |
+| | Client CPU per commit, µs | 119.0 (118.7-125.7) | 127.4 (118.5-129.3) |
+| 400/s for each database | p99, ms | 13.6 (11.3-26.6) | 13.3 (12.5-14.5) |
+| | Client CPU per commit, µs | 132.2 (129.9-135.6) | 137.5 (137.1-139.0) |
+
+The client's CPU lies outside the range of 0.3.0 in both phases, by 7 and 4% in the median. The other medians lie inside it.
+
 ## Large databases
 
 The `large` command of [the manual](../docs/performance.md) ran in the same way for `35f76b0e` and `9ded15e7`. The host kept the VM's processors waiting for 706 s in one run of 0.3.0,
