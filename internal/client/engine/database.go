@@ -243,7 +243,10 @@ func (d *Database) commitLocked(transaction *volume.Transaction) error {
 	}
 	err := transaction.Commit()
 	if errors.Is(err, quorum.ErrUnknownOutcome) {
-		d.unsettledCommit = &unknownCommit{ownerAddress: d.ownerAddress, fencedLSN: parseFencedLSN(err)}
+		d.unsettledCommit = &unknownCommit{ownerAddress: d.ownerAddress}
+		if fenced, isFenced := errors.AsType[*quorum.FencedCommitError](err); isFenced {
+			d.unsettledCommit.fencedLSN = fenced.LSN
+		}
 		unsettledCommits.Store(d.key, d.unsettledCommit)
 		d.state.Status.Or(engineabi.StatusUnsettled)
 		d.state.Status.Add(engineabi.StatusGenerationUnit)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
@@ -25,15 +24,6 @@ type unknownCommit struct {
 	ownerAddress string
 	// fencedLSN is the commit's LSN if its lease has failed, or else 0.
 	fencedLSN uint64
-}
-
-// parseFencedLSN returns the LSN that the error of lease.Suspend names if the lease has failed, or else 0.
-// The volume's own LSN is no substitute: it omits the writer's empty records.
-func parseFencedLSN(err error) (lsn uint64) {
-	if _, suffix, isFound := strings.Cut(err.Error(), quorum.ErrUnknownOutcome.Error()); isFound && errors.Is(err, quorum.ErrFailed) {
-		_, _ = fmt.Sscanf(suffix, ": LSN %d:", &lsn)
-	}
-	return lsn
 }
 
 // HasUnsettledCommit reports whether SettleCommit would wait for the cluster.

@@ -11,13 +11,22 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
+// FencedCommitError is the error of a commit with an unknown outcome whose lease has failed.
+type FencedCommitError struct {
+	error
+	// LSN is that of the commit's record. The volume's own LSN is no substitute: it omits the writer's empty records.
+	LSN uint64
+}
+
+func (e *FencedCommitError) Unwrap() error { return e.error }
+
 // Suspend follows the commit at lsn, which has failed with cause but may be stored. It returns that commit's error, which always wraps ErrUnknownOutcome.
 // Until Resume, the lease is neither valid nor renewed, so an owner that has become idle keeps no other from opening the database.
 // After wire.StatusSizeLimit, the caller must call Resume at once.
 func (l *Lease) Suspend(lsn uint64, cause error) error {
 	wrapUnknownOutcome := func(cause error) error { return fmt.Errorf("%w: LSN %d: %w", ErrUnknownOutcome, lsn, cause) }
 	if errors.Is(cause, wire.StatusConflict) || l.GetFailure() != nil {
-		return wrapUnknownOutcome(l.RecordFailure(cause)) // RecordFailure can return an earlier failure.
+		return &FencedCommitError{wrapUnknownOutcome(l.RecordFailure(cause)), lsn} // RecordFailure can return an earlier failure.
 	}
 	err := wrapUnknownOutcome(cause)
 	// The operations that get this error have committed nothing, so it must not wrap ErrUnknownOutcome.

@@ -154,3 +154,6 @@ func readKernelRandom() uint64 {
 	// Unless the hypervisor announces the restore of a snapshot, clones share the kernel's generator until its next reseeding.
 	return binary.LittleEndian.Uint64(seed[:]) ^ uint64(time.Now().UnixNano())
 }
+
+// FencedCommitError is the ErrUnknownOutcome of a session that has failed.
+type FencedCommitError = lease.FencedCommitError
