@@ -24,7 +24,7 @@ None was measured. No message or format changes.
 
 The group still waits if the new member has lost power, or has never been in the group. Nothing then tells its disk from one that has lost a vote. `TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup` and `TestKnownBugNewMemberThatRestartsStopsItsGroup` show the two cases.
 
-Seed 34001328 of `TestSeeds` reaches it in a group of three, where one lost disk suffices: a new member loses power before its first catch-up, and another member is then wiped.
+Seeds 34001328 and 785000047 of `TestSeeds` reach it in a group of three, where one lost disk suffices: a new member restarts before its first catch-up, and another member is then wiped.
 `TestKnownBugNewMemberThatRestartsStopsItsGroupOfThree` shows that. No fix was built.
 
 ## Tests

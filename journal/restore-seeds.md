@@ -45,6 +45,12 @@ A seed has about 260 commits and 60 opens, and takes about 1.1 core-seconds, mea
 - A refused disk seemed to change. Its killed process had left unflushed writes, which the next start made durable.
 - A drained node that has never voted has an empty disk, joins blank monitors, and then conflicts with the others. The operator must stop it too.
 
+## A false report that remains
+
+Seed 2032002635 is [a bug](bug-read-waits-for-stalled-read-ahead.md), but 2035002798 at `6ecc2b3a` is a fault of the checker. It reports that an open lacks a commit whose record was in a moved log, on nodes that have survived.
+A checkpoint had freed that record a minute earlier, and the operator had then abandoned all five disks of the group with the lock and both shards. No surveyed disk had a trace of the database, so its loss is permitted.
+The checker does not know which records a checkpoint has freed. It is unchanged, because excusing every checkpointed commit would also excuse those whose shards survive.
+
 ## Mutations
 
 `TestIncidentMutations` removes one rule at a time, and requires a seed that fails only then.
