@@ -29,6 +29,6 @@ Two simpler conditions would be wrong. `ErrTakenOver` can follow a barrier that 
 
 **Cost.** If that record is undecided, the reader reads the end of the log twice.
 
-**What remains.** The reader still settles by an open, which evicts a successor whose lease has lapsed, in three cases: the commit has failed before its lease did, the agent has restarted and so lost the LSN, or no record at that LSN is decided.
+**What remains.** The reader still settles by an open, which evicts a successor whose lease has lapsed, in three cases: the commit has failed before its lease did, the agent has restarted and so lost the LSN, or no record at that LSN is decided. `TestKnownBugReaderEvictsSuccessorAfterALongPause` shows the first, which any pause beyond the commit's timeout causes, also in release 0.3.0.
 
 **Tests.** `TestUnknownOutcomeOutlastsATakeover` and `TestSuspendReportsUnknownOutcomeAfterAnyFailure`.

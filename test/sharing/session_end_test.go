@@ -13,8 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
 
@@ -226,45 +229,72 @@ func TestUnknownOutcomeOutlastsTheAgent(t *testing.T) {
 	}
 }
 
-// A successor takes over while the owner is paused during its commit, so the lease can fail before the commit does.
-// The successor's open has settled that commit, so a reader of the fenced agent needs no lease.
+// readAfterTakeover lets a successor take over while the agent is paused during a commit, and for pauseDuration beyond that.
+// The fenced agent then reads beside the successor's lapsed lease. evictionErr is the error of the successor's next write.
+func readAfterTakeover(t *testing.T, journalMode string, pauseDuration time.Duration) (hasLeaseFailedFirst bool, evictionErr error) {
+	t.Helper()
+	cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
+	host := cluster.NewHost()
+	proxies := startProxies(cluster, host)
+	worker := host.StartClient(harness.Extension, "orders?share=host")
+	worker.MustExecute("PRAGMA journal_mode="+journalMode, "CREATE TABLE item(id)")
+	for _, proxy := range proxies[2:] {
+		proxy.Hold(hasRecords)
+	}
+	waitForResult := startStatements(worker, insertItem(1))
+	waitForFlag(t, "a held record", func() bool {
+		return slices.ContainsFunc(proxies[2:], func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 })
+	})
+	agentID := host.FindAgent()
+	require.NoError(t, syscall.Kill(agentID, syscall.SIGSTOP))
+	resumeAgent := sync.OnceFunc(func() { assert.NoError(t, syscall.Kill(agentID, syscall.SIGCONT)) })
+	defer resumeAgent()
+	successor := cluster.StartClient(harness.Extension, "orders?lock_timeout=60s")
+	successor.MustExecute(insertItem(2))
+	time.Sleep(pauseDuration)
+	resumeAgent()
+	_, commitErr := waitForResult()
+	require.ErrorContains(t, commitErr, "unknown")
+
+	const selectItems = "SELECT group_concat(id) FROM item"
+	expectedItems := successor.MustExecute(selectItems)
+	for _, proxy := range proxies[2:] {
+		proxy.Hold(nil)
+	}
+	successor.Pause()
+	time.Sleep(4 * time.Second) // The successor's lease lapses.
+	host.StartClient(harness.Extension, "orders?share=host&mode=ro").ExpectOutput(selectItems, expectedItems)
+	successor.Resume()
+	_, evictionErr = startStatements(successor, insertItem(3))()
+	return strings.Contains(commitErr.Error(), quorum.ErrFailed.Error()), evictionErr
+}
+
+// findEviction repeats readAfterTakeover until the lease and the commit have failed in the expected order, which a busy machine can change.
+func findEviction(t *testing.T, journalMode string, pauseDuration time.Duration, expectsLeaseFailureFirst bool) error {
+	t.Helper()
+	const maxAttemptCount = 4
+	for range maxAttemptCount {
+		if hasLeaseFailedFirst, evictionErr := readAfterTakeover(t, journalMode, pauseDuration); hasLeaseFailedFirst == expectsLeaseFailureFirst {
+			return evictionErr
+		}
+	}
+	t.Fatalf("hasLeaseFailedFirst was not %t in %d attempts", expectsLeaseFailureFirst, maxAttemptCount)
+	return nil
+}
+
+// The successor's open has settled the commit, so a reader of the fenced agent needs no lease.
 func TestUnknownOutcomeOutlastsATakeover(t *testing.T) {
 	t.Parallel()
 	for _, journalMode := range []string{"delete", "wal"} {
 		t.Run(journalMode, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.StartCluster(t, "--monitors", "1", "--nodes", "5", "--lease", "3s")
-			host := cluster.NewHost()
-			proxies := startProxies(cluster, host)
-			worker := host.StartClient(harness.Extension, "orders?share=host")
-			worker.MustExecute("PRAGMA journal_mode="+journalMode, "CREATE TABLE item(id)")
-			for _, proxy := range proxies[2:] {
-				proxy.Hold(hasRecords)
-			}
-			waitForResult := startStatements(worker, insertItem(1))
-			waitForFlag(t, "a held record", func() bool {
-				return slices.ContainsFunc(proxies[2:], func(proxy *harness.MessageProxy) bool { return len(proxy.ListHeld()) > 0 })
-			})
-			agentID := host.FindAgent()
-			require.NoError(t, syscall.Kill(agentID, syscall.SIGSTOP))
-			resumeAgent := sync.OnceFunc(func() { assert.NoError(t, syscall.Kill(agentID, syscall.SIGCONT)) })
-			defer resumeAgent()
-			successor := cluster.StartClient(harness.Extension, "orders?lock_timeout=60s")
-			successor.MustExecute(insertItem(2))
-			resumeAgent()
-			_, err := waitForResult()
-			require.ErrorContains(t, err, "unknown")
-
-			const selectItems = "SELECT group_concat(id) FROM item"
-			expectedItems := successor.MustExecute(selectItems)
-			for _, proxy := range proxies[2:] {
-				proxy.Hold(nil)
-			}
-			successor.Pause()
-			time.Sleep(4 * time.Second) // The successor's lease lapses.
-			host.StartClient(harness.Extension, "orders?share=host&mode=ro").ExpectOutput(selectItems, expectedItems)
-			successor.Resume()
-			successor.MustExecute(insertItem(3))
+			require.NoError(t, findEviction(t, journalMode, 0, true))
 		})
 	}
+}
+
+// The pause outlasts the commit's timeout, so the commit fails before its lease does.
+func TestKnownBugReaderEvictsSuccessorAfterALongPause(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "a reader that settles a commit evicts a successor", findEviction(t, "wal", timing.OperationTimeout+2*time.Second, false))
 }

@@ -43,9 +43,12 @@ func TestKnownBugFourthNodeStopsCommitsBesideStoppedOne(t *testing.T) {
 		added.startProcess()
 		s.requireSuccess("add D", s.waitUntil(func() error { return checkEqual(s.isMember(added.id), true) }))
 		time.Sleep(registrationDelay)
-		violation = owner.fillBlocks(0, 1, 'x')
+		if violation = owner.fillBlocks(0, 1, 'x'); violation != nil {
+			s.requireError("commit before the catch-up", violation, quorum.ErrUnavailable)
+		}
 		owner.client.killProcess()
 		unblockCatchUps()
+		s.openOn("ABD").requireCommit(0, "after the catch-up")
 	})
 	knownbug.ExpectFailure(t, "commits wait for the catch-up of a fourth node while one of three is down", violation)
 }
