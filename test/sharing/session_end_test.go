@@ -266,6 +266,9 @@ func readAfterTakeover(t *testing.T, journalMode string, pauseDuration time.Dura
 	host.StartClient(harness.Extension, "orders?share=host&mode=ro").ExpectOutput(selectItems, expectedItems)
 	successor.Resume()
 	_, evictionErr = startStatements(successor, insertItem(3))()
+	if evictionErr != nil {
+		require.ErrorContains(t, evictionErr, quorum.ErrTakenOver.Error())
+	}
 	return strings.Contains(commitErr.Error(), quorum.ErrFailed.Error()), evictionErr
 }
 
