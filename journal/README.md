@@ -157,6 +157,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A revoked backup service received commits for 9 s](bug-backup-revoked-service.md)
 - [A service never recorded the second deletion of a name](bug-backup-second-deletion.md)
 - [A deleted database regained a snapshot that was deleted before its last commit](bug-backup-snapshot-deletion-is-late.md)
+- [A backup service panicked if it started during an outage](bug-backup-service-panics-without-map.md)
 - [The backup stopped while its metrics stayed good](bug-backup-stops-with-good-metrics.md)
 - [The backup service ignored a repaired database for minutes](bug-backup-waits-after-repair.md)
 - [A damaged download made a writer delete the only restore point](bug-backup-writer-deletes-its-manifest.md)
@@ -211,6 +212,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [better-sqlite3 13 and PHP's `fetchAll()` returned the row of a failed commit](bug-current-connectors-drop-errors.md)
 - [A PRAGMA showed the header of a failed commit](bug-cursor-keeps-failed-header.md)
 - [A recovery listed no damage for a database that had lost content](bug-damage-list-omits-content.md)
+- [One damaged entry in all three shard logs makes the shard unreadable](bug-damaged-log-entry-hides-shard.md)
 - [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
 - [A dead app server's connections refused its successors](bug-dead-host-keeps-connections.md)
 - [A plain open evicted a live owner after a requester had died](bug-dead-requester-frees-lease.md)

@@ -68,8 +68,12 @@ func (s *Service) runRegroupings(ctx context.Context) {
 func (s *Service) runHistoryRecords(ctx context.Context) {
 	var recorded placement.HistoryPosition
 	for clock.Sleep(ctx, historyRecordInterval) == nil {
+		// GetHistory needs the cluster map, which only a successful round guarantees.
+		if s.schedule.getRoundError() != nil {
+			continue
+		}
 		history := s.copier.Catalog.GetHistory()
-		if history.GetPosition() == recorded || s.schedule.getRoundError() != nil {
+		if history.GetPosition() == recorded {
 			continue
 		}
 		err := s.copier.Archive.RecordHistory(ctx, history)

@@ -90,6 +90,21 @@ func (s service) waitUntilCurrent() {
 	})
 }
 
+func TestServiceThatStartsInAnOutageOutlastsIt(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.executeAndClose("orders", createTable, insertRows(10))
+	s.runBackup("create")
+	s.executeAndClose("orders", insertRows(10))
+	s.Stop()
+	started := s.startService()
+	started.waitForMetric("failures", func(count float64) bool { return count >= 1 })
+	require.Zero(t, started.fetchMetric("healthy"))
+	s.Start()
+	started.waitUntilCurrent()
+	require.Equal(t, s.hashDatabase("orders"), hashFile(t, s.restoreFile()))
+}
+
 func TestServicesDivideTheDatabasesAndTakeOver(t *testing.T) {
 	t.Parallel()
 	const databaseCount = 24
