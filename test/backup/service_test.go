@@ -98,7 +98,8 @@ func TestServiceThatStartsInAnOutageOutlastsIt(t *testing.T) {
 	s.executeAndClose("orders", insertRows(10))
 	s.Stop()
 	started := s.startService()
-	started.waitForMetric("failures", func(count float64) bool { return count >= 1 })
+	// Failed rounds are at least 1 s apart, so each periodic task has run by then.
+	started.waitForMetric("failures", func(count float64) bool { return count >= 5 })
 	require.Zero(t, started.fetchMetric("healthy"))
 	s.Start()
 	started.waitUntilCurrent()
