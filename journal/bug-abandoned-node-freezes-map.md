@@ -20,6 +20,10 @@ Two simpler rules were rejected:
 - The node's row alone does not suffice. Monitors that are restored to a time at which the node was given up must freeze for its new disk.
 - The timelines alone do not either. Monitors that are restored to a discarded history with a recovery would end every node, and `restore-map` needs running ones.
 
+## A drained node
+
+Incident seed 2036007062 at `6ecc2b3a` stopped a drained node just after a restore of the monitors. `restore-map` needs no answer from such a node, whose disk was one tick beyond all others, so it conflicted when it returned. It has no directed test.
+
 ## Cost
 
 None, since nothing has changed.

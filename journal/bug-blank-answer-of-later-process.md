@@ -1,6 +1,6 @@
 # A new member took a restarted node for one that had never voted
 
-Found by seed 31005710 of `TestSeeds` at `2f8b3403`, one of 14,248. That seed runs without the transport's check of registrations, which the programs always have. So they do not have this loss.
+Found by seed 31005710 of `TestSeeds` at `2f8b3403`, one of 17,810. That seed runs without the transport's check of registrations, which the programs always have. So they do not have this loss.
 
 **How it showed.** A commit was on three members. One of them was swapped out, and restarted on a damaged disk. The new member caught up from the two members that lacked the commit, and voted.
 

@@ -1,6 +1,6 @@
 # A read waits for a stalled read-ahead, and then for its own timeout (open)
 
-Found by incident seed 2032002635 at `0df293b9`, one of about 9,000. It has been shown only in the simulation.
+Found by incident seed 2032002635 at `0df293b9`, one of 5,000. It has been shown only in the simulation.
 
 **How it showed.** During a recovery with a paused node, a read without a lease failed after 51 s. The simulation allows 40 s for P4, and the manual about 30 s.
 
