@@ -99,7 +99,7 @@ func TestServiceThatStartsInAnOutageOutlastsIt(t *testing.T) {
 	s.Stop()
 	started := s.startService()
 	// Failed rounds are at least 1 s apart, so each periodic task has run by then.
-	started.waitForMetric("failures", func(count float64) bool { return count >= 5 })
+	started.waitForMetric("failures", func(count float64) bool { return count >= 7 })
 	require.Zero(t, started.fetchMetric("healthy"))
 	s.Start()
 	started.waitUntilCurrent()
