@@ -42,7 +42,8 @@ func TestKnownBugFourthNodeStopsCommitsBesideStoppedOne(t *testing.T) {
 		unblockCatchUps, added := s.blockCatchUps(), s.nodes[s.NodeCount]
 		added.startProcess()
 		s.requireSuccess("add D", s.waitUntil(func() error { return checkEqual(s.isMember(added.id), true) }))
-		time.Sleep(registrationDelay)
+		// The owner's last term must have ended too: a commit within it has an unknown outcome, as in the test above.
+		time.Sleep(registrationDelay + s.Lease)
 		if violation = owner.fillBlocks(0, 1, 'x'); violation != nil {
 			s.requireError("commit before the catch-up", violation, quorum.ErrUnavailable)
 		}
