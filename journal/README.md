@@ -142,6 +142,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A gap in the backup stayed open far beyond its delay](bug-backup-gap-stays-open.md)
 - [A backup service stopped after its servers were replaced](bug-backup-keeps-old-addresses.md)
 - [A restart reset the backup's lag, and a hung bucket was healthy](bug-backup-lag-after-restart.md)
+- [No lag covers the share of a stopped backup service](bug-backup-lag-omits-stopped-share.md)
 - [The backup's log lacked every transaction in chunks](bug-backup-log-lacks-chunks.md)
 - [A prune deleted commits that the cluster had lost](bug-backup-lost-commits-are-pruned.md)
 - [A lost log object looked like a gap](bug-backup-lost-log-object.md)

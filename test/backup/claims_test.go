@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 )
 
 var (
@@ -51,6 +53,8 @@ type claimChecker struct {
 	random   *rand.Rand
 	subjects []*subject
 	services []service
+	catalog  *catalog.Catalog
+	members  memberTracker
 	// pruneCutoff is an upper bound of the cutoff of every prune.
 	pruneCutoff time.Time
 }
@@ -67,6 +71,7 @@ func TestClaimsHoldOnAFaultyBucket(t *testing.T) {
 }
 
 func (c *claimChecker) runHistory() {
+	c.catalog, c.members = c.connectCatalog(), memberTracker{}
 	for _, name := range []string{"orders", "users"} {
 		c.subjects = append(c.subjects, &subject{name: name, minIndex: -1})
 		c.recordChange(c.subjects[len(c.subjects)-1], func() { c.executeAndClose(name, createTable, insertRows(20)) })
@@ -74,6 +79,7 @@ func (c *claimChecker) runHistory() {
 	c.runCreate()
 	c.services = append(c.services, c.startService())
 	c.services[0].waitUntilCurrent()
+	c.updateMembers()
 	actions := []func(*subject){c.commitRows, c.commitRows, c.commitRows, c.undoCommit, c.reuseName, c.addSnapshot, c.restartService, c.stopServices}
 	commands := []func(){c.runCreate, c.runPrune, c.runCreatesBesidePrune, c.runRestore, c.runRestore}
 	// Each kind of fault occurs twice.
@@ -252,7 +258,7 @@ func (c *claimChecker) checkState(restored *subject, hash string, stateTime, min
 		"%s@%s: the state is of %v, expected at least %v", restored.name, restored.label, stateTime, minTime)
 }
 
-// fetchCurrentTime returns the time before which the services claim every commit, or zero.
+// fetchCurrentTime returns the time before which the services claim every commit of their shares, or zero.
 func (c *claimChecker) fetchCurrentTime() time.Time {
 	startTime, maxLag, assignedCount := time.Now(), 0.0, 0.0
 	for _, running := range c.services {
@@ -269,15 +275,28 @@ func (c *claimChecker) fetchCurrentTime() time.Time {
 	return startTime.Add(-time.Duration(maxLag * float64(time.Second)))
 }
 
+func (c *claimChecker) updateMembers() {
+	states, err := c.catalog.ListLockStates(c.t.Context())
+	require.NoError(c.t, err)
+	var processIDs []int
+	for _, running := range c.services {
+		processIDs = append(processIDs, running.Process.Pid)
+	}
+	c.members.updateLeases(states, time.Now(), processIDs)
+}
+
 func (c *claimChecker) checkClaims() {
 	currentTime := c.fetchCurrentTime()
+	c.updateMembers()
 	listed, err := c.tryBackup(c.server.intactURL, "list")
 	require.NoError(c.t, err)
 	_, err = c.tryBackup(c.server.intactURL, "verify")
 	require.NoError(c.t, err, "no fault has damaged an object")
 	for _, checked := range c.subjects {
+		// The shares of two services can overlap by as many names as they omit; see TestKnownBugLagOmitsTheShareOfAKilledService.
+		isExempt := len(c.services) > 1 && c.members.isInStoppedShare(catalog.Reference{Name: checked.name, Label: checked.label}.GetLockName(), currentTime)
 		for index, recorded := range checked.contents {
-			if recorded.endTime.Before(currentTime) {
+			if !isExempt && recorded.endTime.Before(currentTime) {
 				checked.minIndex = max(checked.minIndex, index)
 			}
 		}

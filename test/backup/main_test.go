@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
@@ -53,6 +55,15 @@ func startSite(t *testing.T, clusterFlags ...string) *site {
 	directory := t.TempDir()
 	cluster := harness.StartCluster(t, append([]string{"--nodes", "3", "--monitors", "1", "--groups", "8", "--lease", "3s"}, clusterFlags...)...)
 	return &site{Cluster: cluster, t: t, directory: directory, url: "file://" + directory}
+}
+
+func (s *site) connectCatalog() *catalog.Catalog {
+	configuration, err := config.LoadClient(s.AdminConfigPath)
+	require.NoError(s.t, err)
+	databases, err := catalog.Connect(configuration)
+	require.NoError(s.t, err)
+	s.t.Cleanup(databases.Close)
+	return databases
 }
 
 func (s *site) listArguments(subcommand string, arguments ...string) []string {

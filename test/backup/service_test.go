@@ -21,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
 	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -230,12 +229,7 @@ func TestServiceRecordsTheDeletionOfASnapshotWithoutAListing(t *testing.T) {
 		})
 	}
 	// Unlike the command, this process outlasts the delivery of its report.
-	configuration, err := config.LoadClient(s.AdminConfigPath)
-	require.NoError(t, err)
-	databases, err := catalog.Connect(configuration)
-	require.NoError(t, err)
-	defer databases.Close()
-	require.NoError(t, databases.DeleteSnapshot(t.Context(), "orders", "nightly"))
+	require.NoError(t, s.connectCatalog().DeleteSnapshot(t.Context(), "orders", "nightly"))
 	harness.WaitUntil(t, harness.DefaultTimeout, func() error {
 		if !slices.ContainsFunc(s.runBackup("list"), func(listed result) bool { return listed.Label == "nightly" && listed.Deleted }) {
 			return errors.New("the backup has not recorded the deletion")
