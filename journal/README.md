@@ -213,7 +213,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [better-sqlite3 13 and PHP's `fetchAll()` returned the row of a failed commit](bug-current-connectors-drop-errors.md)
 - [A PRAGMA showed the header of a failed commit](bug-cursor-keeps-failed-header.md)
 - [A recovery listed no damage for a database that had lost content](bug-damage-list-omits-content.md)
-- [`db check` omits a damaged database that has shrunk](bug-check-omits-shrunk-database.md)
+- [`db check` omitted a damaged database that had shrunk](bug-check-omits-shrunk-database.md)
 - [One damaged entry in all three shard logs makes the shard unreadable](bug-damaged-log-entry-hides-shard.md)
 - [One flipped bit in a monitor's store stopped the cluster](bug-damaged-monitor-stops-cluster.md)
 - [A dead app server's connections refused its successors](bug-dead-host-keeps-connections.md)

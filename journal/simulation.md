@@ -164,7 +164,7 @@ Before release 0.3.1, six builds from `2f8b3403` to `6ecc2b3a` ran 73,240 ordina
 | 34,001,328 and 785,000,047 | [A new member restarts beside a lost disk](bug-rejoined-member-stops-its-group.md#what-remains), open |
 | 2,032,002,635 | [A read waits for a read-ahead](bug-read-waits-for-stalled-read-ahead.md), open |
 | 2,035,002,798 | [A fault of the checker](restore-seeds.md#a-false-report-that-remains) |
-| 2,036,006,807 | [`db check` omits a shrunk database](bug-check-omits-shrunk-database.md), open |
+| 2,036,006,807 | [`db check` omitted a shrunk database](bug-check-omits-shrunk-database.md) |
 | 2,036,007,062 | [A drained node conflicts](bug-abandoned-node-freezes-map.md#a-drained-node), open |
 
 Each failure of the first two runs in the first table but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the

@@ -35,6 +35,8 @@ Exit status: 0 if no database is damaged, otherwise 1.`,
 						command.Printf("%q has the conflicting commits %v; keep one with `picket db resolve`\n", damage.Name, damage.ConflictingCommits)
 					case damage.HasBrokenLog:
 						command.Printf("%q has a gap in its commit log\n", damage.Name)
+					case len(damage.LostShards) == 0:
+						command.Printf("%q has lost the shards %v, which it no longer uses; open and close it, or repeat its deletion if one was interrupted\n", damage.Name, damage.UnusedLostShards)
 					default:
 						command.Printf("%q has lost the shards %v\n", damage.Name, damage.LostShards)
 					}

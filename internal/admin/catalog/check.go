@@ -20,6 +20,8 @@ type Damage struct {
 	Snapshot string `json:"snapshot,omitempty"`
 	// LostShards hold blocks, and have no replica that is as recent as the database's checkpoint, or only such that lack the same block.
 	LostShards []int `json:"lost_shards"`
+	// UnusedLostShards are lost too, but the last commit has no block in them. Readers fail until the next checkpoint, which repairs them.
+	UnusedLostShards []int `json:"unused_lost_shards,omitempty"`
 	// HasBrokenLog means that the log lacks a commit whose successor, or whose data in a shard, still exists. An open fails.
 	HasBrokenLog bool `json:"has_broken_log"`
 	// ConflictingCommits, if the log is broken for that reason, are the IDs of last commits of which any can be the successful one.
@@ -52,10 +54,18 @@ func (c *Catalog) FindDamage(ctx context.Context) ([]Damage, error) {
 	damages := map[string]Damage{}
 	for index, state := range lockStates {
 		damage := Damage{HasBrokenLog: logs[index].isBroken, ConflictingCommits: c.listPossibleCommits(ctx, state.Name, logs[index].dispute)}
-		if damage.LostShards, err = finder.findLostShards(ctx, &state, logs[index].checkpoint); err != nil {
+		lostShards, err := finder.findLostShards(ctx, &state, logs[index].checkpoint)
+		if err != nil {
 			return nil, err
 		}
-		if len(damage.LostShards) > 0 || damage.HasBrokenLog {
+		for _, shard := range lostShards {
+			if shard < clusterMap.Layout.CountShards(state.Last.Size) {
+				damage.LostShards = append(damage.LostShards, shard)
+			} else {
+				damage.UnusedLostShards = append(damage.UnusedLostShards, shard)
+			}
+		}
+		if len(lostShards) > 0 || damage.HasBrokenLog {
 			damages[state.Name] = damage
 		}
 	}

@@ -18,9 +18,10 @@ type shardFinder struct {
 	isSearched map[placement.GroupIndex]bool
 }
 
-// findLostShards returns the shards of state that repair cannot bring to their version in checkpoint.
+// findLostShards returns the shards of state that repair cannot bring to their version in checkpoint. It covers every shard
+// that checkpoint uses, as the audit of the status does, and as the pins of a reader do.
 func (f *shardFinder) findLostShards(ctx context.Context, state *wire.LockState, checkpoint *wire.Checkpoint) (shards []int, err error) {
-	for shard := range placement.ShardIndex(f.layout.CountShards(min(checkpoint.Size, state.Last.Size))) {
+	for shard := range placement.ShardIndex(f.layout.CountShards(checkpoint.Size)) {
 		key, version := shardKey{checkpoint.GetShardName(state.Name), shard}, checkpoint.GetShardVersion(shard)
 		if f.versions[key] < version {
 			if err := f.searchGroup(ctx, f.layout.GetShardGroup(key.name, shard)); err != nil {
