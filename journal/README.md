@@ -340,6 +340,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Python's wrappers crashed an embedding program, and missed failed commits](bug-python-wrappers-crash-and-gaps.md)
 - [The first open with reacquire=1 waits for a running commit](bug-reacquiring-open-waits-for-commit.md)
 - [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
+- [After a handover, `reacquire=1` waited 21 s instead of its `busy_timeout`](bug-refusal-names-old-epoch.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
 - [A read waits for a stalled read-ahead, and then for its own timeout](bug-read-waits-for-stalled-read-ahead.md)
 - [A `mode=ro` open discarded the cached blocks of a closed database](bug-reader-discards-cached-blocks.md)

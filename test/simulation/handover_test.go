@@ -145,6 +145,24 @@ func TestOwnerIsFoundInOneRoundTrip(t *testing.T) {
 	})
 }
 
+// E misses the successor's grant, and so keeps a reservation with the old epoch.
+func TestRefusalAfterHandoverNamesSuccessor(t *testing.T) {
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		requester, wait := s.requestHandover(nil)
+		s.awaitHandoverRequest(owner)
+		s.blockMessages(selector{client: requester.name, members: "E"})
+		s.requireEqual("the owner has handed over", owner.tryHandover(), true)
+		successor, err := wait()
+		s.requireSuccess("the requester's open", err)
+		_, err = s.startLimitedClient("CDE").openSession(s.model, quorum.OpenOptions{LockTimeout: new(time.Duration(0))})
+		locked, isLocked := errors.AsType[*quorum.LockedError](err)
+		s.requireEqual("the error names an owner", isLocked, true)
+		s.requireEqual("host of the owner", locked.Owner.Host, requester.name)
+		s.requireEqual("epoch of the owner", locked.Epoch, successor.record.Epoch)
+	})
+}
+
 func TestHandoverWithSlowRepliesToOwner(t *testing.T) {
 	for _, replyDelay := range []time.Duration{2 * wire.HandoverWaitTimeout, 2 * wire.HandoverLifetime} {
 		runScenarioWith(t, useLongLease, func(s *scenario) {

@@ -99,7 +99,8 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 	}
 	if reservation.Epoch > 0 {
 		// No expiry predicts the end of a handover, so the open repeats its probes.
-		return cluster.MarkPermanent(&LockedError{reservation})
+		// The error names the latest epoch: a member that has missed the successor's grant keeps a reservation with the old one.
+		return cluster.MarkPermanent(&LockedError{commitlog.MergeLocks(reservation, holder)})
 	}
 	if !probes.HasFailure(wire.StatusLeaseHeld) {
 		return cause
