@@ -239,6 +239,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One start of release 0.2.1 made a node refuse its directory](bug-earlier-release-removes-marker.md)
 - [An early `node abandon` reported success, and the groups kept waiting](bug-early-abandon-ends-no-wait.md)
 - [A large commit succeeded with most rows on one disk](bug-early-chunks-lose-copies.md)
+- [`db compare --keep NODE --snapshot ""` changed the live database](bug-empty-flag-selects-database.md)
 - [An empty node that blank monitors have registered is a source](bug-empty-node-of-blank-monitors.md)
 - [An empty replica accepted a lost block beside an intact hint](bug-empty-replica-ignores-hint.md)
 - [Equal checksums were taken for equal content](bug-equal-checksums.md)

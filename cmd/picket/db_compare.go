@@ -27,9 +27,10 @@ Exit status: 0 if every shard was compared and no replicas differ, otherwise 1.`
 		Args: requireArguments(0, 1),
 		RunE: flags.bindCatalog(func(command *cobra.Command, databases *catalog.Catalog, arguments []string) error {
 			name := strings.Join(arguments, "")
-			if keptNode == "" && label == "" {
+			keepsReplica := command.Flags().Changed("keep")
+			if !keepsReplica && label == "" {
 				return compareReplicas(command, databases, name, flags.isJSON)
-			} else if keptNode == "" || name == "" {
+			} else if !keepsReplica || name == "" {
 				return errors.New("--snapshot needs --keep, and --keep needs NAME")
 			}
 			node, err := parseNodeID(keptNode)
@@ -48,7 +49,8 @@ Exit status: 0 if every shard was compared and no replicas differ, otherwise 1.`
 	}
 	command.Flags().StringVar(&keptNode, "keep", "", "the `node` whose replica is right")
 	command.Flags().Uint8Var(&shard, "shard", 0, "the `index` of the shard for --keep")
-	command.Flags().StringVar(&label, "snapshot", "", "the `label` of the snapshot for --keep")
+	addSnapshotFlag(command, &label)
+	command.Flags().Lookup("snapshot").Usage = "the `label` of the snapshot for --keep"
 	command.MarkFlagsRequiredTogether("keep", "shard")
 	return command
 }

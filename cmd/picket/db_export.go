@@ -30,7 +30,7 @@ The export takes no lease. It holds one committed state, also while the owner co
 				return errors.New(`FILE is "-", expected a path: standard output cannot be verified`)
 			}
 			source.Name = arguments[0]
-			if commitID != "" {
+			if command.Flags().Changed("commit") {
 				if err := databases.SelectCommit(command.Context(), source.Name, commitID); err != nil {
 					return err
 				}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/internal/admin/catalog"
@@ -112,6 +113,13 @@ func TestReplicasWithEqualChecksumsAreComparedAndRepaired(t *testing.T) {
 	}
 	_, err = s.RunPicket("db", "export", "orders", filepath.Join(t.TempDir(), "orders.db"), "--replica", "0=node-0", "--replica", "0=node-1")
 	require.ErrorContains(t, err, "once for each shard")
+	// An unset variable of a script must not select the live database, or another operation.
+	_, err = compareReplicas("orders", "--shard", "0", "--keep", "node-0", "--snapshot", "")
+	assert.ErrorContains(t, err, "invalid snapshot label")
+	_, err = compareReplicas("orders", "--shard", "0", "--keep", "")
+	assert.ErrorContains(t, err, `node is ""`)
+	_, err = s.RunPicket("db", "export", "orders", filepath.Join(t.TempDir(), "orders.db"), "--commit", "")
+	assert.ErrorContains(t, err, "has no conflicting commits")
 
 	output, err = compareReplicas("orders", "--shard", "0", "--keep", "node-2")
 	require.NoError(t, err)
