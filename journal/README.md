@@ -134,6 +134,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A restore added the snapshot of an earlier database](bug-backup-deleted-snapshot-returns.md)
 - [The erasure of one database's snapshot failed the restores of others](bug-backup-erasure-fails-other-restores.md)
 - [A deleted database stayed in the backup beyond the retention](bug-backup-erasure-is-late.md)
+- [A full backup storage stopped prunes](bug-backup-full-storage-stops-prune.md)
 - [The backup reported a loss for a database that was only opened](bug-backup-false-loss-notice.md)
 - [The backup followed a discarded commit](bug-backup-follows-discarded-commit.md)
 - [A killed backup service left a gap in each busy database](bug-backup-gap-after-kill.md)

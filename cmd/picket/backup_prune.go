@@ -45,7 +45,7 @@ DURATION counts from the newest point of the backup, and it fails if that keeps 
 		Example: "  picket backup prune s3://backups/picket --retain 7d",
 		Args:    requireArguments(1, 1),
 		RunE: flags.bindArchive(func(command *cobra.Command, backups *archive.Archive, _ []string) error {
-			if err := backups.CheckSupport(command.Context()); err != nil {
+			if err := backups.CheckPruneSupport(command.Context()); err != nil {
 				return err
 			}
 			cutoff, clockErr := backup.FindCutoff(command.Context(), backups, flags.fetchNodeTimes, retention)

@@ -61,6 +61,8 @@ type Archive struct {
 	objectStore
 	descriptor descriptor
 	partSlots  *semaphore.Weighted
+	// probeErr is nil unless CheckPruneSupport has found that nothing confirms the end of a listing whose last page is empty.
+	probeErr error
 }
 
 // descriptor is the only object that is never encrypted.
@@ -92,7 +94,7 @@ func Open(ctx context.Context, objects bucket.Bucket, secret []byte) (*Archive, 
 	store := objectStore{objects.BindDescriptor(object), secret, stored.salt}
 	switch {
 	case bytes.Equal(stored.keyCheck, store.getKeyCheck()):
-		return &Archive{store, stored, semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), maxPartSlotCount)))}, nil
+		return &Archive{store, stored, semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), maxPartSlotCount))), nil}, nil
 	case secret == nil:
 		return nil, errors.New("the backup is encrypted, and needs --key-file")
 	case len(stored.keyCheck) == 0:
@@ -146,11 +148,20 @@ func OpenForWriting(ctx context.Context, objects bucket.Bucket, secret []byte, c
 	} else if opened.descriptor.clusterID != clusterID {
 		return nil, fmt.Errorf("the URL has the backup of another cluster, %s, expected %s; give each cluster its own path", opened.descriptor.clusterID, clusterID)
 	}
-	return opened, opened.CheckSupport(ctx)
+	return opened, opened.objects.CheckSupport(ctx)
 }
 
-// CheckSupport precedes all writes and deletions. It fails for a bucket on which they would be unsafe.
-func (a *Archive) CheckSupport(ctx context.Context) error { return a.objects.CheckSupport(ctx) }
+// CheckPruneSupport precedes all other use of an archive that is only pruned. It fails for a bucket that is known to be unsupported, but
+// not for one that refuses writes: a prune needs no conditional write, and needs the order of a listing only to confirm its end.
+func (a *Archive) CheckPruneSupport(ctx context.Context) error {
+	switch err := a.objects.CheckSupport(ctx); {
+	case errors.Is(err, bucket.ErrOrderUnchecked):
+		a.probeErr = err
+	case !errors.Is(err, bucket.ErrConditionUnchecked):
+		return err
+	}
+	return nil
+}
 
 // ComputeID returns an identifier of the archive, which no copy of it shares.
 func (a *Archive) ComputeID() (string, error) {

@@ -81,7 +81,7 @@ func (r erasureRecord) checkLimit(ctx context.Context, limit time.Time) error {
 	return err
 }
 
-// recordErasure precedes the erasure of the states of s before deletionTime.
+// recordErasure precedes the removal of the points of s that record a deletion up to deletionTime.
 func (s Series) recordErasure(ctx context.Context, deletionTime time.Time) error {
 	databaseID, _, isSnapshot := strings.Cut(s.ID, "-")
 	if err := s.archive.getErasureRecord(isSnapshot).advanceTime(ctx, deletionTime); err != nil || !isSnapshot {

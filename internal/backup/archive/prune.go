@@ -25,6 +25,8 @@ type Pruning struct {
 
 // prunePlan is the work of one prune of a series.
 type prunePlan struct {
+	// keepsDeletions is an input. It limits the plan to what precedes the first deletion, which needs no erasure record.
+	keepsDeletions bool
 	// name is that of Pruning.
 	name string
 	// keys is in the order in which the objects may be deleted.
@@ -58,6 +60,9 @@ func (s Series) pruneObjects(ctx context.Context, cutoff time.Time, prefix strin
 	if result.Name = plan.name; err != nil {
 		return result, err
 	}
+	if s.archive.probeErr != nil && len(plan.pointNames)%listPageSize == 0 && len(plan.keys) > 0 {
+		return result, fmt.Errorf("the objects of series %s stay, because the listing of its points may be incomplete: %w", s.ID, s.archive.probeErr)
+	}
 	if len(plan.dropped) > 0 && !discardsLost {
 		if err := s.checkLosses(ctx, &plan); err != nil {
 			return result, err
@@ -67,11 +72,15 @@ func (s Series) pruneObjects(ctx context.Context, cutoff time.Time, prefix strin
 		return result, s.ignoreIfPruned(ctx, Point{sequence: plan.oldest.sequence}, err)
 	}
 	if !plan.erasureTime.IsZero() {
-		if err := s.recordErasure(ctx, plan.erasureTime); err != nil {
+		if err = s.recordErasure(ctx, plan.erasureTime); errors.Is(err, ErrWriteFailed) {
+			result.ObjectCount, err = s.freeSpaceAndRecordErasure(ctx, cutoff, prefix, &plan)
+		}
+		if err != nil {
 			return result, err
 		}
 	}
-	result.ObjectCount, err = s.archive.deleteObjects(ctx, plan.keys)
+	deletedCount, err := s.archive.deleteObjects(ctx, plan.keys)
+	result.ObjectCount += deletedCount
 	for _, segment := range plan.straddling {
 		if err == nil {
 			if err = s.trimSegment(ctx, segment, plan.oldest); errors.Is(err, errRemoved) {
@@ -80,6 +89,27 @@ func (s Series) pruneObjects(ctx context.Context, cutoff time.Time, prefix strin
 		}
 	}
 	return result, err
+}
+
+// freeSpaceAndRecordErasure is for a storage that may be full. It deletes what precedes the first deletion, and removes that from plan.keys.
+// Until the erasure is recorded, that point makes a restore to an earlier time fail; see explainMissingState.
+func (s Series) freeSpaceAndRecordErasure(ctx context.Context, cutoff time.Time, prefix string, plan *prunePlan) (deletedCount int, err error) {
+	partial := prunePlan{keepsDeletions: true}
+	if err := s.planPrune(ctx, cutoff, prefix, &partial); err != nil {
+		return 0, err
+	}
+	if deletedCount, err = s.archive.deleteObjects(ctx, partial.keys); err != nil {
+		return deletedCount, err
+	}
+	slices.Sort(partial.keys)
+	plan.keys = slices.DeleteFunc(plan.keys, func(key string) bool {
+		_, isDeleted := slices.BinarySearch(partial.keys, key)
+		return isDeleted
+	})
+	if err := s.recordErasure(ctx, plan.erasureTime); err != nil {
+		return deletedCount, fmt.Errorf("the points before its first deletion are erased; the name and later points stay until a prune can write: %w", err)
+	}
+	return deletedCount, nil
 }
 
 // verifySuccessor fails unless successor is as intact as the dropped points. The layers that it shares with the first of them cannot
@@ -120,8 +150,14 @@ func (s Series) planPrune(ctx context.Context, cutoff time.Time, prefix string, 
 	// oldest is the first point to retain: the one that a restore to cutoff takes.
 	var oldest, newest Point
 	var dropped []Point
+	expiredCount := countPointsUntil(points, cutoff)
+	if plan.keepsDeletions {
+		if expiredCount = slices.IndexFunc(points[:expiredCount], func(point Point) bool { return point.IsDeleted }) + 1; expiredCount == 0 {
+			return nil // A concurrent prune has erased it.
+		}
+	}
 	if len(points) > 0 {
-		index := max(countPointsUntil(points, cutoff), 1) - 1
+		index := max(expiredCount, 1) - 1
 		dropped, points, oldest, newest = points[:index], points[index:], points[index], points[len(points)-1]
 	}
 	// Stalled writers can have added the first points under the numbers of pruned ones, on whose layers later points build.
@@ -182,7 +218,7 @@ func (s Series) planPrune(ctx context.Context, cutoff time.Time, prefix string, 
 			plan.straddling = append(plan.straddling, segment)
 		}
 	}
-	if oldest.IsDeleted && !oldest.Time.After(cutoff) {
+	if oldest.IsDeleted && !oldest.Time.After(cutoff) && !plan.keepsDeletions {
 		plan.keys = append(plan.keys, oldestKeys...)
 	}
 	return nil

@@ -270,12 +270,13 @@ func (s Series) findManifest(ctx context.Context, limit *time.Time) (manifest *M
 }
 
 // explainMissingState wraps ErrNoPoint unless the database existed at limit, and a prune has deleted that state.
+// A deletion as the oldest point substitutes for its erasure record, so it covers all earlier times.
 func (s Series) explainMissingState(ctx context.Context, oldest Point, limit *time.Time) error {
 	manifest, err := s.ReadManifest(ctx, oldest)
 	if err != nil {
 		return err
 	}
-	if limit != nil && limit.Before(oldest.Time) && !limit.Before(manifest.firstTime) {
+	if limit != nil && limit.Before(oldest.Time) && (oldest.IsDeleted || !limit.Before(manifest.firstTime)) {
 		return fmt.Errorf("that time is before the retention: the oldest restore point of %q is %s", manifest.Name, FormatTime(oldest.Time))
 	}
 	return fmt.Errorf("%w at or before that time: the oldest one is %s", ErrNoPoint, FormatTime(oldest.Time))

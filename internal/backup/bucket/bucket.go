@@ -35,6 +35,9 @@ var (
 	ErrMisplaced = errors.New("the object may be in that backup")
 	// ErrUnsupported reports a bucket without conditional writes or without sorted listings.
 	ErrUnsupported = errors.New("the bucket is not supported")
+	// ErrOrderUnchecked and ErrConditionUnchecked report a failed write of CheckSupport. With the latter, the listings are known to be sorted.
+	ErrOrderUnchecked     = errors.New("cannot check the order of the bucket's listings")
+	ErrConditionUnchecked = errors.New("cannot check the bucket's conditional writes")
 )
 
 // Bucket is a set of objects whose keys are relative paths. Each operation sees all that have

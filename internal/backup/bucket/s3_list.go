@@ -127,7 +127,7 @@ func (b s3Bucket) CheckSupport(ctx context.Context) error {
 		for index := range probeCount {
 			key := getProbeKey((3*index + 1) % probeCount)
 			if err := b.putObject(ctx, key, nil); err != nil && !errors.Is(err, ErrExists) {
-				return fmt.Errorf("write object %s: %w", key, err)
+				return fmt.Errorf("%w: write object %s: %w", ErrOrderUnchecked, key, err)
 			}
 		}
 	}
@@ -139,7 +139,7 @@ func (b s3Bucket) checkConditionalWrite(ctx context.Context) error {
 	case err == nil:
 		return fmt.Errorf("%w: it ignores conditional writes (If-None-Match), so concurrent writers would overwrite each other's restore points", ErrUnsupported)
 	case !errors.Is(err, ErrExists):
-		return fmt.Errorf("write object %s: %w", getProbeKey(0), err)
+		return fmt.Errorf("%w: write object %s: %w", ErrConditionUnchecked, getProbeKey(0), err)
 	}
 	return nil
 }
