@@ -137,6 +137,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A full backup storage stopped prunes](bug-backup-full-storage-stops-prune.md)
 - [The backup reported a loss for a database that was only opened](bug-backup-false-loss-notice.md)
 - [The backup followed a discarded commit](bug-backup-follows-discarded-commit.md)
+- [A key rotation, or a restart beside another backup, left a gap in the log](bug-backup-gap-after-key-rotation.md)
 - [A killed backup service left a gap in each busy database](bug-backup-gap-after-kill.md)
 - [The gap after a large transaction stayed open for minutes](bug-backup-gap-after-large-transaction.md)
 - [A restart of the backup service left a gap in the log](bug-backup-gap-at-restart.md)

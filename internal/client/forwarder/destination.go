@@ -27,6 +27,8 @@ type destination struct {
 	clockReading clockReading
 	// failureTime is zero, or the start of the first request since the latest that has succeeded. Only the sender uses it.
 	failureTime time.Time
+	// suspensionTime is zero, or the time since which d only collects records. Only the dispatcher uses it.
+	suspensionTime time.Time
 
 	mutex     sync.Mutex
 	address   string
@@ -35,6 +37,8 @@ type destination struct {
 	isSending bool
 	// isSuspended says that no node lists the service, so that it gets no request.
 	isSuspended bool
+	// skipsFlush says that no close waits for the batches of this suspended destination. Its timeout would start a flushPause for the other services too.
+	skipsFlush bool
 	// retained has the requests that the process with processID has acknowledged, and may not have stored.
 	retained  []retainedRequest
 	processID uint64
@@ -55,7 +59,13 @@ func (d *destination) tryUpdateAddress(service wire.BackupService) bool {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.address, d.isSuspended = address, false
+	d.address, d.isSuspended, d.skipsFlush, d.suspensionTime = address, false, false, time.Time{}
+	for index := range d.batches {
+		if resumed := &d.batches[index]; resumed.isReleased {
+			resumed.isReleased = false
+			resumed.queue.unsentCount.Add(1)
+		}
+	}
 	return true
 }
 
@@ -69,7 +79,9 @@ func (d *destination) addBatches(batches []batch) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, added := range batches {
-		added.queue.unsentCount.Add(1)
+		if added.isReleased = d.skipsFlush; !added.isReleased {
+			added.queue.unsentCount.Add(1)
+		}
 		d.batches, d.size = append(d.batches, added), d.size+added.size
 	}
 }
@@ -98,7 +110,20 @@ func (d *destination) dropBatches() { releaseBatches(d.removeBatches()) }
 func (d *destination) suspendSending() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.isSuspended = true
+	if !d.isSuspended {
+		d.isSuspended, d.suspensionTime = true, time.Now()
+	}
+}
+
+// excludeFromFlush sets skipsFlush until the service is listed again.
+func (d *destination) excludeFromFlush() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.skipsFlush = true
+	releaseBatches(d.batches)
+	for index := range d.batches {
+		d.batches[index].isReleased = true
+	}
 }
 
 // hasWork reports whether d has batches, or may get back those of a request.

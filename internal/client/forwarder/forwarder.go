@@ -51,8 +51,6 @@ type Forwarder struct {
 	retired []*destination
 	// listTime is when a node has last listed a service, and requestTime when the nodes were last asked.
 	listTime, requestTime time.Time
-	// suspensionTime is zero, or the time since which destinations only collects records.
-	suspensionTime time.Time
 }
 
 // New returns the forwarder of client.
@@ -116,15 +114,14 @@ func (f *Forwarder) runDispatcher() {
 }
 
 // updateDestinations keeps the known services if a node fails, and for a while if the nodes have none, as after their restart.
-// It then keeps only their records, in case the services restart.
+// A service that is not listed with an identity gets no request. Its records go to a listed member of its group, or wait up to retryTimeout for one.
 func (f *Forwarder) updateDestinations() {
 	services, err := f.fetchServices()
 	if f.requestTime = time.Now(); len(services) > 0 {
 		f.listTime = time.Now()
-	} else if f.client.BackupNode.Store(0); err != nil || time.Since(f.listTime) < wire.AnnouncementLifetime || f.trySuspendDestinations() {
+	} else if f.client.BackupNode.Store(0); err != nil || time.Since(f.listTime) < wire.AnnouncementLifetime {
 		return
 	}
-	f.suspensionTime = time.Time{}
 	previous := f.destinations
 	f.destinations = nil
 	for _, service := range services {
@@ -135,23 +132,22 @@ func (f *Forwarder) updateDestinations() {
 			f.destinations = append(f.destinations, &destination{forwarder: f, service: service, peer: peer, address: service.Address})
 		}
 	}
-	for _, removed := range previous {
-		removed.suspendSending()
-		f.retired = append(f.retired, removed)
+	listed := f.destinations
+	for _, unlisted := range previous {
+		if unlisted.suspendSending(); hasGroup(listed, unlisted.service.Group) || time.Since(unlisted.suspensionTime) >= retryTimeout {
+			f.retired = append(f.retired, unlisted)
+			continue
+		}
+		if f.destinations = append(f.destinations, unlisted); len(services) > 0 {
+			unlisted.excludeFromFlush()
+		}
 	}
 	slices.SortStableFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.service.Group, b.service.Group) })
 	f.hasServices.Store(len(f.destinations) > 0)
 }
 
-// trySuspendDestinations reports whether their records may still wait.
-func (f *Forwarder) trySuspendDestinations() bool {
-	if f.suspensionTime.IsZero() {
-		f.suspensionTime = time.Now()
-	}
-	for _, d := range f.destinations {
-		d.suspendSending()
-	}
-	return len(f.destinations) > 0 && time.Since(f.suspensionTime) < retryTimeout
+func hasGroup(destinations []*destination, group string) bool {
+	return slices.ContainsFunc(destinations, func(d *destination) bool { return d.service.Group == group })
 }
 
 // redirectBatches gives those of a removed destination to the other members of its group, and reports whether no more can follow.
@@ -211,20 +207,33 @@ func dispatchBatches(destinations []*destination, name string, batches []batch) 
 	releaseBatches(batches)
 }
 
-// dropExcessBatches empties the fullest destinations, so that a slow service causes no gap in the logs of the others.
+// dropExcessBatches gives suspended destinations only the memory that the others do not use.
 func (f *Forwarder) dropExcessBatches() {
+	var listed, suspended []*destination
+	for _, d := range f.destinations {
+		if d.suspensionTime.IsZero() {
+			listed = append(listed, d)
+		} else {
+			suspended = append(suspended, d)
+		}
+	}
+	trimDestinations(suspended, maxQueuedSize-trimDestinations(listed, maxQueuedSize))
+}
+
+// trimDestinations empties the fullest destinations, so that a slow service causes no gap in the logs of the others. It returns at most maxSize.
+func trimDestinations(destinations []*destination, maxSize int) (totalSize int) {
 	for {
-		totalSize := 0
-		for _, d := range f.destinations {
+		totalSize = 0
+		for _, d := range destinations {
 			totalSize += d.getSize()
 		}
-		if totalSize <= maxQueuedSize {
+		if totalSize <= maxSize {
 			// Retained batches get only the remaining memory.
-			for _, d := range f.destinations {
-				totalSize += d.trimRetained(maxQueuedSize - totalSize)
+			for _, d := range destinations {
+				totalSize += d.trimRetained(maxSize - totalSize)
 			}
-			return
+			return totalSize
 		}
-		slices.MaxFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }).dropBatches()
+		slices.MaxFunc(destinations, func(a, b *destination) int { return cmp.Compare(a.getSize(), b.getSize()) }).dropBatches()
 	}
 }

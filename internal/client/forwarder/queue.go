@@ -33,11 +33,13 @@ type Queue struct {
 	lastRecordCount int
 }
 
-// batch is immutable once it has left its queue.
+// batch has records that are immutable once it has left its queue.
 type batch struct {
 	wire.ForwardedLog
 	queue *Queue
 	size  int
+	// isReleased says that queue.unsentCount omits this copy; see destination.skipsFlush.
+	isReleased bool
 }
 
 // NewQueue returns a queue for the database called name.
@@ -81,7 +83,7 @@ func (q *Queue) appendRecord(record *wire.Record, isLate, isGap bool) {
 	}
 	if len(q.batches) == 0 || isGap || q.batches[len(q.batches)-1].IsGap || q.batches[len(q.batches)-1].size+size > maxRequestSize {
 		timelineID := f.client.GetView().Tracker.GetHistory().GetPosition().TimelineID
-		q.batches = append(q.batches, batch{wire.ForwardedLog{Name: q.name, TimelineID: timelineID, Records: make([]wire.TimedRecord, 0, q.lastRecordCount+1), IsGap: isGap}, q, 0})
+		q.batches = append(q.batches, batch{wire.ForwardedLog{Name: q.name, TimelineID: timelineID, Records: make([]wire.TimedRecord, 0, q.lastRecordCount+1), IsGap: isGap}, q, 0, false})
 		q.unsentCount.Add(1)
 	}
 	last := &q.batches[len(q.batches)-1]
@@ -101,7 +103,7 @@ func (q *Queue) takeBatches() (batches []batch) {
 
 func releaseBatches(batches []batch) {
 	for _, released := range batches {
-		if released.queue.unsentCount.Add(-1) == 0 {
+		if !released.isReleased && released.queue.unsentCount.Add(-1) == 0 {
 			channels.Notify(released.queue.drained)
 		}
 	}
