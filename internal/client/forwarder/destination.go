@@ -35,6 +35,8 @@ type destination struct {
 	batches   []batch
 	size      int
 	isSending bool
+	// sentBatches are those of the request in flight.
+	sentBatches []batch
 	// isSuspended says that no node lists the service, so that it gets no request.
 	isSuspended bool
 	// skipsFlush says that no close waits for the batches of this suspended destination. Its timeout would start a flushPause for the other services too.
@@ -93,7 +95,7 @@ func (d *destination) returnBatches(batches []batch) {
 	for _, returned := range batches {
 		d.size += returned.size
 	}
-	d.batches = slices.Concat(batches, d.batches)
+	d.batches, d.sentBatches = slices.Concat(batches, d.batches), nil
 }
 
 // removeBatches returns all but those of the request in flight, also the retained ones. The caller must release them.
@@ -102,6 +104,20 @@ func (d *destination) removeBatches() (batches []batch) {
 	defer d.mutex.Unlock()
 	d.requeueRetainedLocked()
 	batches, d.batches, d.size = d.batches, nil, 0
+	return batches
+}
+
+// copyBatches returns released copies of all that the service may not have stored.
+func (d *destination) copyBatches() (batches []batch) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, request := range d.retained {
+		batches = append(batches, request.batches...)
+	}
+	batches = slices.Concat(batches, d.sentBatches, d.batches)
+	for index := range batches {
+		batches[index].isReleased = true
+	}
 	return batches
 }
 
@@ -150,16 +166,16 @@ func (d *destination) startSending() {
 func (d *destination) takeBatches() (batches []batch, isDue bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isSending = d.isRequestDueLocked(); !d.isSending {
+	if d.isSending, d.sentBatches = d.isRequestDueLocked(), nil; !d.isSending {
 		return nil, false
 	}
 	count, size := 0, 0
 	for ; count < len(d.batches) && (count == 0 || size+d.batches[count].size <= maxRequestSize); count++ {
 		size += d.batches[count].size
 	}
-	batches = slices.Clone(d.batches[:count])
+	d.sentBatches = slices.Clone(d.batches[:count])
 	d.batches, d.size, d.requestTime = slices.Delete(d.batches, 0, count), d.size-size, time.Now()
-	return batches, true
+	return d.sentBatches, true
 }
 
 func (d *destination) runSender() {

@@ -122,7 +122,7 @@ func (f *Forwarder) updateDestinations() {
 	} else if f.client.BackupNode.Store(0); err != nil || time.Since(f.listTime) < wire.AnnouncementLifetime {
 		return
 	}
-	previous := f.destinations
+	known, previous := f.destinations, slices.Clone(f.destinations)
 	f.destinations = nil
 	for _, service := range services {
 		if index := slices.IndexFunc(previous, func(d *destination) bool { return d.tryUpdateAddress(service) }); index >= 0 {
@@ -140,11 +140,29 @@ func (f *Forwarder) updateDestinations() {
 		}
 		if f.destinations = append(f.destinations, unlisted); len(services) > 0 {
 			unlisted.excludeFromFlush()
+			copyToNewGroups(unlisted, listed, known)
 		}
 	}
-	slices.SortStableFunc(f.destinations, func(a, b *destination) int { return cmp.Compare(a.service.Group, b.service.Group) })
+	slices.SortStableFunc(f.destinations, compareGroups)
 	f.hasServices.Store(len(f.destinations) > 0)
 }
+
+// copyToNewGroups gives the batches of suspended to the listed services that may be its successors, because a reboot changes the group of a local directory.
+// suspended keeps them, since the new group can also be another backup.
+func copyToNewGroups(suspended *destination, listed, known []*destination) {
+	successors := slices.DeleteFunc(slices.Clone(listed), func(d *destination) bool {
+		return d.service.Identity != suspended.service.Identity || d.service.NamePrefix != suspended.service.NamePrefix || hasGroup(known, d.service.Group)
+	})
+	if len(successors) == 0 {
+		return
+	}
+	slices.SortStableFunc(successors, compareGroups)
+	for _, copied := range suspended.copyBatches() {
+		dispatchBatches(successors, copied.Name, []batch{copied})
+	}
+}
+
+func compareGroups(a, b *destination) int { return cmp.Compare(a.service.Group, b.service.Group) }
 
 func hasGroup(destinations []*destination, group string) bool {
 	return slices.ContainsFunc(destinations, func(d *destination) bool { return d.service.Group == group })

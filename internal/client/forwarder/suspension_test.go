@@ -117,3 +117,35 @@ func TestSuspendedServiceGetsOnlyTheRemainingMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestRecordsOutlastAChangeOfTheGroup(t *testing.T) {
+	// The first request is stored, is only acknowledged, is refused, or is still in flight.
+	for address, expected := range map[string][]uint64{"stored": {2, 3}, "unstored": {1, 2, 3}, "full": {1, 2, 3}, "paused": {1, 2, 3}} {
+		t.Run(address, func(t *testing.T) {
+			other, otherIdentity, otherPrefix := newService("other", "0", "other"), newService("identity", "0", "identity"), newService("prefix", "0", "prefix")
+			otherIdentity.Identity, otherPrefix.NamePrefix = "picket://client?name=offsite", "o"
+			runTest(t, []wire.BackupService{newService("g", "0", address), other}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+				if address == "unstored" {
+					network.setReceipt(1, 0)
+				}
+				queue := f.NewQueue("orders")
+				addRecord(queue, 1, 10)
+				advanceClock(wire.ForwardInterval)
+				listServices(f, network, other)
+				addRecord(queue, 2, 10)
+				advanceClock(wire.ForwardInterval)
+				listServices(f, network, other, newService("h", "0", "rebooted"), otherIdentity, otherPrefix)
+				addRecord(queue, 3, 10)
+				advanceClock(2 * retryTimeout)
+				require.Equal(t, expected, network.lsns["rebooted orders"])
+				require.Equal(t, []uint64{1, 2, 3}, network.lsns["other orders"])
+				require.Equal(t, []uint64{3}, network.lsns["identity orders"])
+				require.Equal(t, []uint64{3}, network.lsns["prefix orders"])
+				// fakeNetwork never ends the request to "paused".
+				if address != "paused" {
+					require.Zero(t, queue.unsentCount.Load())
+				}
+			})
+		})
+	}
+}
