@@ -22,7 +22,8 @@ typedef struct {
 } php_value; // zval
 
 typedef struct {
-    void *unused[4];
+    void *unused[3];
+    void *function;
     php_value this_value;
 } php_frame; // The start of zend_execute_data.
 
@@ -31,7 +32,7 @@ typedef struct {
     char text[];
 } php_string; // zend_string
 
-enum { TYPE_STRING = 6, TYPE_ARRAY = 7 };
+enum { TYPE_STRING = 6, TYPE_ARRAY = 7, TYPE_INFO_OBJECT = 0x308 }; // The last is IS_OBJECT_EX.
 enum { SQL_STATE_INDEX, DRIVER_CODE_INDEX, MESSAGE_INDEX, ERROR_INFO_SIZE }; // Of errorInfo().
 
 typedef void internal_executor(php_frame *frame, php_value *result);
@@ -70,32 +71,46 @@ static void throw_recorded_error(php_value *error_info) {
 }
 
 // PHP calls no method while an exception is pending, as in the versions that throw it themselves.
-static void check_statement(void *statement) {
+static void check_statement(void *class, void *statement) {
     static const char name[] = "errorinfo";
     php_value error_info = {0};
     CALL_HOST(void *, "zend_call_method",
               (void *, void *, void *, const char *, size_t, php_value *, uint32_t, void *, void *))
-    (statement, NULL, NULL, name, strlen(name), &error_info, 0, NULL, NULL);
+    (statement, class, NULL, name, strlen(name), &error_info, 0, NULL, NULL);
     if (has_type(&error_info, TYPE_ARRAY)) {
         throw_recorded_error(&error_info);
     }
     CALL_HOST(void, "zval_ptr_dtor", (php_value *))(&error_info);
 }
 
+// The class comes first, because the function name of zend_pass_function is an invalid pointer.
 static bool is_in_statement_method(const char *method_name) {
-    const char *name = CALL_HOST(const char *, "get_active_function_name", (void))();
-    return name != NULL && strcmp(name, method_name) == 0 &&
-           strcmp(CALL_HOST(const char *, "get_active_class_name", (const char **))(NULL),
-                  "PDOStatement") == 0;
+    return strcmp(CALL_HOST(const char *, "get_active_class_name", (const char **))(NULL),
+                  "PDOStatement") == 0 &&
+           strcmp(CALL_HOST(const char *, "get_active_function_name", (void))(), method_name) == 0;
 }
 
 static bool is_in_fetch_all(void) { return is_in_statement_method("fetchAll"); }
 
+// A frame is valid only before its call: that of a Closure replaces the frame's object or clears
+// its function, and can free both.
 static void execute_and_check(php_frame *frame, php_value *result) {
-    next_executor(frame, result);
-    if (picket_swap_thread_flag(false) && is_in_fetch_all()) {
-        check_statement(frame->this_value.pointer);
+    if (!is_in_fetch_all()) {
+        next_executor(frame, result);
+        picket_swap_thread_flag(false);
+        return;
     }
+    void *class = CALL_HOST(void *, "zend_get_executed_scope", (void))();
+    php_value statement = {.pointer = frame->this_value.pointer, .type_info = TYPE_INFO_OBJECT};
+    CALL_HOST(void, "zval_add_ref", (php_value *))(&statement);
+    next_executor(frame, result);
+    void *function = frame->function; // Exceptions and destructors need one.
+    frame->function = function != NULL ? function : FIND_HOST_SYMBOL("zend_pass_function");
+    if (picket_swap_thread_flag(false)) {
+        check_statement(class, statement.pointer);
+    }
+    CALL_HOST(void, "zval_ptr_dtor", (php_value *))(&statement);
+    frame->function = function;
 }
 
 // The thread's flag says that a statement of a Picket database has ended within a built-in method.

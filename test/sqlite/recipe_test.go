@@ -176,6 +176,9 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 			return []string{requireInstalledPath(t, "bin/python3.15/bin/python"), getScriptPath("outages.py"), extensionPath, uri}
 		},
 	}
+	commands["PHP8.1"] = func(t *testing.T, uri string) []string {
+		return []string{requireInstalledPath(t, "bin/php8.1/bin/php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), getScriptPath("outages.php"), uri}
+	}
 	for name, usesJIT := range map[string]string{"PHP": "0", "PHP-JIT": "1"} {
 		commands[name] = func(t *testing.T, uri string) []string {
 			return []string{

@@ -34,6 +34,30 @@ $insert = $database->prepare('INSERT INTO item(value) VALUES (?) RETURNING id');
 $insert->execute(['failed']);
 fail_in_outage(fn () => $insert->fetchAll());
 
+// The call of a Closure replaces $this in its frame, and PHP 8.1 clears the frame's function.
+$insert->execute(['failed']);
+fail_in_outage($insert->fetchAll(...));
+if ($database->query('SELECT count(*) FROM item')->fetchAll(...)(PDO::FETCH_COLUMN) !== [0]) {
+    throw new Exception('a failed insertion has stored a row');
+}
+$database->prepare('PRAGMA shrink_memory')->execute(...)();
+
+class CustomStatement extends PDOStatement
+{
+    public function errorInfo(): array
+    {
+        throw new Exception('fetchAll() has called the errorInfo() of a subclass');
+    }
+}
+$query = $database->prepare('SELECT count(*) FROM item', [PDO::ATTR_STATEMENT_CLASS => [CustomStatement::class]]);
+$query->execute();
+$query->fetchAll();
+
+// PHP passes the arguments of a missing constructor to a built-in function without a name.
+foreach ($database->query('SELECT 1') as $row) {
+}
+new stdClass($row);
+
 touch(getenv('OUTAGE_PATH'));
 try {
     $database->query("INSERT INTO item(value) VALUES ('failed') RETURNING id")->fetchColumn();
