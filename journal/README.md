@@ -273,6 +273,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A test of group commit read before its commit was pending](bug-group-commit-test-starts-early.md)
 - [An open that was handed over named an outage as its cause](bug-handover-during-open-names-outage.md)
 - [A handover failed a transaction that had already read](bug-handover-misses-starting-transaction.md)
+- [A handover fails if its parties reach different majorities](bug-handover-needs-common-majority.md)
 - [The status was healthy with a monitor outside the quorum](bug-healthy-with-isolated-monitor.md)
 - [`healthy` with a damaged replica after a restart](bug-healthy-with-unverified-blocks.md)
 - [`healthy` in groups that survived no restart](bug-healthy-without-a-standby.md)
@@ -329,6 +330,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The first use of SQLite's pager had faults of its own](bug-pager-access-regressions.md)
 - [A part of a directory from before a recovery](bug-partly-restored-directory.md)
 - [One bad sector and a large commit stopped a node's shard store](bug-patch-waits-for-fold.md)
+- [The hook for PHP's `fetchAll()` crashed plain programs](bug-php-hook-reads-frame-after-call.md)
 - [One certificate took all pins of a node](bug-pins-of-one-certificate.md)
 - [Readers' pins made commits fail for space](bug-pins-outrank-writes.md)
 - [The planner waited for nodes that could never finish](bug-planner-has-no-way-out.md)
@@ -344,6 +346,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The first open with reacquire=1 waits for a running commit](bug-reacquiring-open-waits-for-commit.md)
 - [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
 - [After a handover, `reacquire=1` waited 21 s instead of its `busy_timeout`](bug-refusal-names-old-epoch.md)
+- [Rebalancing did not pause as the manual said](bug-rebalancing-pause-misdescribed.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
 - [A read waits for a stalled read-ahead, and then for its own timeout](bug-read-waits-for-stalled-read-ahead.md)
 - [A `mode=ro` open discarded the cached blocks of a closed database](bug-reader-discards-cached-blocks.md)

@@ -39,6 +39,7 @@ Another model listed the contradictions of that release. In most of these the wo
 | A returning node causes no copy, but some shards are copied | Wording, and a known issue. Without the copy a shard would stay on one replica, or its hints would fill the disks |
 | No routine change fails a commit, but a limit does | Wording. Failing commits is the purpose of a limit, so it has left that list. Its effect on other transactions is a bug |
 | A restore gives any time, but in a gap an older state | Wording. The gaps are a known issue |
+| Rebalancing pauses for a node that is down, but continues | Wording. It pauses only while a standby holds such a node's role, which one stopped node does not cause. A pause for every stopped node would keep added space from full disks |
 | Skip no release, or skip some after a stop | Wording. The rule is for a rolling upgrade |
 | `SQLITE_BUSY` at an open means another owner, or a restart of the nodes | Wording, and a known issue |
 | Applications are unchanged, but some SQL must change | Wording. The first sentence links to the differences |

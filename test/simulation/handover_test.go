@@ -9,6 +9,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
+	"github.com/pumice-fleetworks/picket/test/knownbug"
 	"github.com/pumice-fleetworks/picket/test/simulation/simnet"
 )
 
@@ -161,6 +162,24 @@ func TestRefusalAfterHandoverNamesSuccessor(t *testing.T) {
 		s.requireEqual("host of the owner", locked.Owner.Host, requester.name)
 		s.requireEqual("epoch of the owner", locked.Epoch, successor.record.Epoch)
 	})
+}
+
+// The requester reaches A, B and C, and the owner C, D and E. Only C has the request and can take the acceptance.
+func TestKnownBugHandoverFailsBetweenDifferentMajorities(t *testing.T) {
+	var violation error
+	runScenarioWith(t, useLongLease, func(s *scenario) {
+		owner := s.openOn(memberLetters)
+		s.blockMessages(selector{client: owner.client.name, members: "AB"})
+		requester, wait := s.requestHandover(nil)
+		s.blockMessages(selector{client: requester.name, members: "DE"})
+		s.awaitHandoverRequest(owner)
+		hasHandedOver := owner.tryHandover()
+		if _, violation = wait(); !hasHandedOver {
+			s.requireError("the requester's open", violation, quorum.ErrLocked)
+			owner.requireCommit(1, "after")
+		}
+	})
+	knownbug.ExpectFailure(t, "a handover fails if its parties reach different majorities", violation)
 }
 
 func TestHandoverWithSlowRepliesToOwner(t *testing.T) {
