@@ -331,6 +331,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A part of a directory from before a recovery](bug-partly-restored-directory.md)
 - [One bad sector and a large commit stopped a node's shard store](bug-patch-waits-for-fold.md)
 - [The hook for PHP's `fetchAll()` crashed plain programs](bug-php-hook-reads-frame-after-call.md)
+- [With PHP's JIT compiler, one worker's use of Picket crashed the others](bug-php-jit-shares-hook-address.md)
 - [One certificate took all pins of a node](bug-pins-of-one-certificate.md)
 - [Readers' pins made commits fail for space](bug-pins-outrank-writes.md)
 - [The planner waited for nodes that could never finish](bug-planner-has-no-way-out.md)

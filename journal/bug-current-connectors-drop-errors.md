@@ -13,7 +13,7 @@ Every connection of a Node.js addon gets a rollback hook. The extension looks th
 For any other addon, and for one that a bundler has loaded with `process.dlopen`, the hook itself throws if a reset drops a commit after a row.
 
 In PHP, a hook around the built-in methods throws the error that `fetchAll()` has recorded, if a statement of a Picket database has ended within it.
-That alone failed with `opcache.jit=function`, whose code bypasses the hook. There a failed read or a rollback within `fetchAll()` throws directly, without `errorInfo`.
+That alone failed with `opcache.jit=function`, whose code can bypass the hook, and [now gets none](bug-php-jit-shares-hook-address.md). There a failed read or a rollback within `fetchAll()` throws directly, without `errorInfo`.
 
 ## What remains
 

@@ -140,7 +140,7 @@ static void throw_error(const char *message) {
     CALL_HOST(void *, "zend_throw_exception", (void *, const char *, int64_t))(class, message, 0);
 }
 
-// Code that the JIT compiler has translated calls no hook, so this throws at the failure itself.
+// There is no hook beside the JIT compiler, so this throws at the failure itself.
 static void check_unhooked_fetch(void) {
     if (is_in_fetch_all() && picket_find_caller((abi_function)execute_and_check) == NULL) {
         throw_error("the statement has failed before its last row");
@@ -173,11 +173,34 @@ static void handle_rollback(void *connection) {
     }
 }
 
+// Returns the value from before any ini_set(). That of "off" is empty, like that of an unknown
+// name.
+static const char *get_setting(const char *name) {
+    const char *value = CALL_HOST(const char *, "zend_ini_string",
+                                  (const char *, size_t, int))(name, strlen(name), true);
+    return value != NULL ? value : "";
+}
+
+static bool is_nonzero(const char *value) { return value[strspn(value, "0")] != '\0'; }
+
+// A script can start the compiler even after opcache.jit=off.
+static bool can_use_jit(void) {
+    const char *const *server_name = FIND_HOST_SYMBOL("sapi_module"); // Its first field.
+    bool is_cli = server_name != NULL && strcmp(*server_name, "cli") == 0;
+    return (!is_cli || is_nonzero(get_setting("opcache.enable_cli"))) &&
+           is_nonzero(get_setting("opcache.jit_buffer_size")) &&
+           strcasecmp(get_setting("opcache.jit"), "disable") != 0;
+}
+
+// The JIT compiler must never see the hook. It copies that address into code that it shares with
+// other processes, which may not have loaded this library.
 static void install_executor(void) {
-    internal_executor **executor = FIND_HOST_SYMBOL("zend_execute_internal");
-    next_executor = *executor != NULL ? *executor : FIND_HOST_SYMBOL("execute_internal");
-    *executor = execute_and_check;
     picket_notify_read_failure = check_unhooked_fetch;
+    if (!can_use_jit()) {
+        internal_executor **executor = FIND_HOST_SYMBOL("zend_execute_internal");
+        next_executor = *executor != NULL ? *executor : FIND_HOST_SYMBOL("execute_internal");
+        *executor = execute_and_check;
+    }
 }
 
 // PHP 8 has added zend_call_known_function, and changed the parameters of the others.
