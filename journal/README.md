@@ -393,6 +393,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The settlement test could admit a failed commit's record](bug-settlement-test-admits-late-record.md)
 - [The test of settlements failed under load](bug-settlement-test-times-out.md)
 - [The test of a fourth node failed in half of its runs](bug-fourth-node-test-races-lease.md)
+- [The test of an isolated monitor failed on a machine with many sockets](bug-monitor-test-starves-its-proxy.md)
 - [With a shared cache, a snapshot URI opened the live database](bug-shared-cache-ignores-uri.md)
 - [A read failed another connection's transaction in a shared cache](bug-shared-cache-spill-is-refused.md)
 - [The shell's `.clone`, `.sha3sum` and `.tables` exited with 0 after a failed read](bug-shell-commands-ignore-failed-reads.md)

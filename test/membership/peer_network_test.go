@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +27,12 @@ type peerNetwork struct {
 	connections []net.Conn
 	// connectedProcessIDs has, by index, the monitors that still reach each other. It is nil while all do.
 	connectedProcessIDs map[int]int
+	// sockets has the link targets of all TCP sockets, from a read that began at socketsTime.
+	sockets     map[socketAddresses]string
+	socketsTime time.Time
 }
+
+type socketAddresses struct{ local, remote string }
 
 // startPeerNetwork restarts cluster with each etcd server on another port, and listens on its former one.
 func startPeerNetwork(t *testing.T, cluster *harness.Cluster) *peerNetwork {
@@ -74,13 +80,14 @@ func (n *peerNetwork) endIsolation() {
 }
 
 func (n *peerNetwork) admitConnection(client net.Conn, serverIndex int) bool {
+	acceptTime := time.Now()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.connections = append(n.connections, client)
 	if _, isConnected := n.connectedProcessIDs[serverIndex]; !isConnected {
 		return n.connectedProcessIDs == nil
 	}
-	socket := findClientSocket(client)
+	socket := n.findClientSocket(client, acceptTime)
 	for _, processID := range n.connectedProcessIDs {
 		if hasDescriptor(processID, socket) {
 			return true
@@ -106,21 +113,29 @@ func (n *peerNetwork) forwardConnection(client net.Conn, serverIndex int, server
 }
 
 // findClientSocket returns the link target of the descriptor at the other end of accepted.
-// It returns "" if a concurrent change of the kernel's table hides that socket.
-func findClientSocket(accepted net.Conn) string {
-	const localField, remoteField, inodeField = 1, 2, 9
+// It returns "" if a concurrent change of the kernel's table hides that socket. It requires mutex.
+func (n *peerNetwork) findClientSocket(accepted net.Conn, acceptTime time.Time) string {
+	// On a busy machine a read takes longer than the interval of the isolated monitor's dials, so each serves all waiting connections.
+	if !n.socketsTime.After(acceptTime) {
+		n.socketsTime = time.Now()
+		n.sockets = readSockets()
+	}
 	formatAddress := func(address net.Addr) string {
 		return fmt.Sprintf("%08X:%04X", binary.NativeEndian.Uint32(address.(*net.TCPAddr).IP.To4()), address.(*net.TCPAddr).Port)
 	}
-	local, remote := formatAddress(accepted.RemoteAddr()), formatAddress(accepted.LocalAddr())
+	return n.sockets[socketAddresses{formatAddress(accepted.RemoteAddr()), formatAddress(accepted.LocalAddr())}]
+}
+
+func readSockets() map[socketAddresses]string {
+	const localField, remoteField, inodeField = 1, 2, 9
+	sockets := map[socketAddresses]string{}
 	table, _ := os.ReadFile("/proc/net/tcp")
 	for line := range strings.Lines(string(table)) {
-		fields := strings.Fields(line)
-		if len(fields) > inodeField && fields[localField] == local && fields[remoteField] == remote {
-			return "socket:[" + fields[inodeField] + "]"
+		if fields := strings.Fields(line); len(fields) > inodeField {
+			sockets[socketAddresses{fields[localField], fields[remoteField]}] = "socket:[" + fields[inodeField] + "]"
 		}
 	}
-	return ""
+	return sockets
 }
 
 func hasDescriptor(processID int, target string) bool {
