@@ -23,6 +23,8 @@ type destination struct {
 	forwarder *Forwarder
 	service   wire.BackupService
 	peer      transport.Peer
+	// creationTime is that of the first list with the service.
+	creationTime time.Time
 	// clockReading is that of the latest request. Only the sender uses it.
 	clockReading clockReading
 	// failureTime is zero, or the start of the first request since the latest that has succeeded. Only the sender uses it.

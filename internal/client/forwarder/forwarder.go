@@ -116,6 +116,7 @@ func (f *Forwarder) runDispatcher() {
 // updateDestinations keeps the known services if a node fails, and for a while if the nodes have none, as after their restart.
 // A service that is not listed with an identity gets no request. Its records go to a listed member of its group, or wait up to retryTimeout for one.
 func (f *Forwarder) updateDestinations() {
+	previousListTime := f.listTime
 	services, err := f.fetchServices()
 	if f.requestTime = time.Now(); len(services) > 0 {
 		f.listTime = time.Now()
@@ -129,18 +130,25 @@ func (f *Forwarder) updateDestinations() {
 			f.destinations = append(f.destinations, previous[index])
 			previous = slices.Delete(previous, index, index+1)
 		} else if peer, err := transport.ParseIdentity(service.Identity); err == nil {
-			f.destinations = append(f.destinations, &destination{forwarder: f, service: service, peer: peer, address: service.Address})
+			f.destinations = append(f.destinations, &destination{forwarder: f, service: service, peer: peer, address: service.Address, creationTime: f.listTime})
 		}
 	}
 	listed := f.destinations
 	for _, unlisted := range previous {
+		earlier := known
+		if unlisted.suspensionTime.IsZero() {
+			// Nodes list a stopped service for AnnouncementLifetime, so a group that has appeared in that time also counts as new.
+			earlier = slices.DeleteFunc(slices.Clone(known), func(d *destination) bool {
+				return d.creationTime.After(unlisted.creationTime) && previousListTime.Sub(d.creationTime) < wire.AnnouncementLifetime
+			})
+		}
 		if unlisted.suspendSending(); hasGroup(listed, unlisted.service.Group) || time.Since(unlisted.suspensionTime) >= retryTimeout {
 			f.retired = append(f.retired, unlisted)
 			continue
 		}
 		if f.destinations = append(f.destinations, unlisted); len(services) > 0 {
 			unlisted.excludeFromFlush()
-			copyToNewGroups(unlisted, listed, known)
+			copyToNewGroups(unlisted, listed, earlier)
 		}
 	}
 	slices.SortStableFunc(f.destinations, compareGroups)

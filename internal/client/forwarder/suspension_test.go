@@ -149,3 +149,26 @@ func TestRecordsOutlastAChangeOfTheGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestNewGroupGetsTheRecordsOfAGroupThatIsStillListed(t *testing.T) {
+	// An announcement that outlasts its lifetime beside the new group is not from before a reboot.
+	for overlap, expected := range map[time.Duration][]uint64{0: {2, 1, 2, 3}, 2 * wire.AnnouncementLifetime: {2, 3}} {
+		t.Run(overlap.String(), func(t *testing.T) {
+			stopped, rebooted, other := newService("g", "0", "full"), newService("h", "0", "rebooted"), newService("other", "0", "other")
+			runTest(t, []wire.BackupService{stopped, other}, func(t *testing.T, f *Forwarder, network *fakeNetwork) {
+				queue := f.NewQueue("orders")
+				addRecord(queue, 1, 10)
+				advanceClock(wire.ForwardInterval)
+				listServices(f, network, stopped, other, rebooted)
+				addRecord(queue, 2, 10)
+				advanceClock(wire.ForwardInterval + overlap)
+				listServices(f, network, other, rebooted)
+				addRecord(queue, 3, 10)
+				advanceClock(2 * retryTimeout)
+				require.Equal(t, expected, network.lsns["rebooted orders"])
+				require.Equal(t, []uint64{1, 2, 3}, network.lsns["other orders"])
+				require.Zero(t, queue.unsentCount.Load())
+			})
+		})
+	}
+}
