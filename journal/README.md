@@ -347,6 +347,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The first open with reacquire=1 waits for a running commit](bug-reacquiring-open-waits-for-commit.md)
 - [`reacquire=1` took an unchanged database for a replaced one](bug-reacquisition-reports-false-replacement.md)
 - [After a handover, `reacquire=1` waited 21 s instead of its `busy_timeout`](bug-refusal-names-old-epoch.md)
+- [After a restart of the agent, `reacquire=1` outlasts `busy_timeout`](bug-reacquisition-outlasts-busy-timeout.md)
 - [Rebalancing did not pause as the manual said](bug-rebalancing-pause-misdescribed.md)
 - [A read transaction that spanned a restore returned half of a transaction](bug-read-transaction-mixes-histories.md)
 - [A read waits for a stalled read-ahead, and then for its own timeout](bug-read-waits-for-stalled-read-ahead.md)

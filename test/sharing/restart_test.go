@@ -1,6 +1,7 @@
 package sharing_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -200,6 +201,24 @@ func TestReacquisitionAfterARestartOfTheAgentWaitsForOneRenewal(t *testing.T) {
 	startTime := time.Now()
 	expectError(t, pooled, sqlclient.CodeBusy, "", selectItems)
 	require.Less(t, time.Since(startTime), harness.DefaultTimeout)
+}
+
+// The other owner's lease outlasts the busy timeout.
+func TestKnownBugReacquisitionAfterARestartOfTheAgentOutlastsBusyTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t)
+	host := cluster.NewHost()
+	pooled, other := host.StartClient(harness.Extension, "orders?share=host&reacquire=1"), cluster.StartClient(harness.Driver, "orders")
+	pooled.MustExecute("CREATE TABLE item(id)", "PRAGMA busy_timeout=1")
+	stopAgent(host)
+	other.MustExecute(insertItem(1))
+	other.Kill()
+	var violation error
+	if output, err := pooled.Execute(selectItems); err == nil {
+		require.Equal(t, "1", output)
+		violation = errors.New("the statement has waited for the end of the lease, expected SQLITE_BUSY")
+	}
+	knownbug.ExpectFailure(t, "reacquire=1 ignores busy_timeout after a restart of the agent", violation)
 }
 
 func TestLostTakeoverLastsAsLongAsItsWorker(t *testing.T) {
