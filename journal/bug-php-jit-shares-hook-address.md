@@ -15,10 +15,23 @@ The tests had run the compiler in one process only, and the wrong conclusion was
 
 A process in which the compiler can run gets no hook. There a failed read or commit throws at once, as it already did in compiled code.
 
+Another model broke the first attempt twice:
+
+- It read the current settings. A pool with `php_admin_value[opcache.jit_buffer_size]=0` or `jit=disable` still compiles into the master's buffer, and 180 of 200 requests died. The extension now reads the values of the start.
+- On PHP 8.5 its exception replaced PDO's own, so a program could not recognize `SQLITE_BUSY`. That version now gets no such exception.
+
+## What remains
+
+Both need a JIT buffer and a version before 8.5.
+
+- Without the hook, only a failure in Picket's VFS or a rollback is visible. An error of SQL or of a temporary file ends the rows silently, as on a local file. The hook would see it, but is what crashes the workers.
+- Any rollback during `fetchAll()` counts as its failure, also that of a connection which the cycle collector frees. Ignoring rollbacks within `sqlite3_exec` was considered, but would hide the failed commit of a `fetchAll()` in an SQL function.
+
 ## Cost
 
-With the compiler, the exception of `fetchAll()` never has `errorInfo`, and PHP 8.2 drops an error of SQL itself after the first row, as on a local file.
+With the compiler, the exception has no `errorInfo` before PHP 8.5. From then on, `ERRMODE_SILENT` hides it, as on a local file. The CI installs PHP-FPM and PHP 8.5.
 
-## Test
+## Tests
 
-`TestPHPWorkerWithoutTheExtensionRunsSharedCompiledCode` failed in both modes of the compiler without the fix.
+`TestPHPWorkerWithoutTheExtensionRunsSharedCompiledCode` failed in all three configurations without the fix, and in the one with a pool's setting after the first attempt.
+`TestCurrentPHPWithJITReportsTheCodeOfAFailedFetch` failed after the first attempt. The two `TestKnownBugPHPWithJIT` tests are expected to fail.

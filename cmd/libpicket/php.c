@@ -140,9 +140,17 @@ static void throw_error(const char *message) {
     CALL_HOST(void *, "zend_throw_exception", (void *, const char *, int64_t))(class, message, 0);
 }
 
-// There is no hook beside the JIT compiler, so this throws at the failure itself.
+// version_id must be at least 80300, the first version with that function.
+static bool has_min_version(unsigned version_id) {
+    unsigned (*get_version_id)(void) = FIND_HOST_SYMBOL("php_version_id");
+    return get_version_id != NULL && get_version_id() >= version_id;
+}
+
+// There is no hook beside the JIT compiler, so this throws at the failure itself. PHP 8.5 reports
+// the error on its own, and with its code.
 static void check_unhooked_fetch(void) {
-    if (is_in_fetch_all() && picket_find_caller((abi_function)execute_and_check) == NULL) {
+    if (!has_min_version(80500) && is_in_fetch_all() &&
+        picket_find_caller((abi_function)execute_and_check) == NULL) {
         throw_error("the statement has failed before its last row");
     }
 }
@@ -173,23 +181,28 @@ static void handle_rollback(void *connection) {
     }
 }
 
-// Returns the value from before any ini_set(). That of "off" is empty, like that of an unknown
-// name.
-static const char *get_setting(const char *name) {
-    const char *value = CALL_HOST(const char *, "zend_ini_string",
-                                  (const char *, size_t, int))(name, strlen(name), true);
-    return value != NULL ? value : "";
+// The master of PHP-FPM has started the compiler with these values, whatever a pool or a script
+// sets later.
+static const char *get_startup_setting(const char *name, const char *default_value) {
+    char *value = NULL;
+    (void)CALL_HOST(int, "cfg_get_string", (const char *, char **))(name, &value);
+    return value != NULL ? value : default_value;
 }
 
+// The value of "off" is empty.
 static bool is_nonzero(const char *value) { return value[strspn(value, "0")] != '\0'; }
 
-// A script can start the compiler even after opcache.jit=off.
+// A script can start the compiler even after opcache.jit=off. PHP 8.4 has changed both defaults.
 static bool can_use_jit(void) {
     const char *const *server_name = FIND_HOST_SYMBOL("sapi_module"); // Its first field.
     bool is_cli = server_name != NULL && strcmp(*server_name, "cli") == 0;
-    return (!is_cli || is_nonzero(get_setting("opcache.enable_cli"))) &&
-           is_nonzero(get_setting("opcache.jit_buffer_size")) &&
-           strcasecmp(get_setting("opcache.jit"), "disable") != 0;
+    bool has_default_buffer = has_min_version(80400);
+    return (!is_cli || is_nonzero(get_startup_setting("opcache.enable_cli", "0"))) &&
+           is_nonzero(
+               get_startup_setting("opcache.jit_buffer_size", has_default_buffer ? "64M" : "0")) &&
+           strcasecmp(
+               get_startup_setting("opcache.jit", has_default_buffer ? "disable" : "tracing"),
+               "disable") != 0;
 }
 
 // The JIT compiler must never see the hook. It copies that address into code that it shares with

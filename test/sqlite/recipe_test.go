@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -175,6 +176,9 @@ func TestRecipesStoreOnlyReportedCommits(t *testing.T) {
 		"Python3.15": func(t *testing.T, uri string) []string {
 			return []string{requireInstalledPath(t, "bin/python3.15/bin/python"), getScriptPath("outages.py"), extensionPath, uri}
 		},
+	}
+	commands["PHP8.5-JIT"] = func(t *testing.T, uri string) []string {
+		return slices.Concat([]string{requireInstalledPath(t, "bin/php8.5/bin/php")}, listPHPJITFlags(extensionPath, "function"), []string{getScriptPath("outages.php"), uri})
 	}
 	commands["PHP8.1"] = func(t *testing.T, uri string) []string {
 		return []string{requireInstalledPath(t, "bin/php8.1/bin/php"), "-d", "sqlite3.extension_dir=" + filepath.Dir(extensionPath), getScriptPath("outages.php"), uri}
