@@ -22,3 +22,8 @@ The same model found these. No fix has been tried.
 - **Another backup gets the copy**, if its service starts during the suspension or up to 5 s before. An unencrypted backup stored a row of a database that had been deleted 12 s before it started, in 2 of 2 runs. Such records have no restore point, so the prune of a service erases them after the retention, and `backup prune` only once they are also 48 hours old. Release 0.3.0 did not have this. A fix needs an announcement that names the backup across a reboot. `TestKnownBugNewBackupGetsRecordsOfADeletedDatabase` shows it.
 - **Two backups on one machine exceed the memory.** Each new group gets the copy of each suspended one, so 11 MiB of commits count as 44 of 32 MiB, and one destination is emptied. That backup lacked 14 s of commits in 2 of 2 runs. With release 0.3.0 both did. `TestKnownBugRebootOfTwoBackupsDropsRecords` shows it.
 - **A process that starts or exits during a suspension** cannot deliver its commits. Four key rotations left 13 gaps of 1 or 2 commits, all within 0.6 s after `revoke` had returned. Release 0.3.0, which kept sending to a revoked service, had none. `TestKnownBugKeyRotationDropsRecordsOfAShortProcess` shows it.
+
+A further model tested the fix of the short reboot, and found two more routes to the last two causes. Neither has a test of its own, and release 0.3.0 had neither.
+
+- A process that closed 3.5 s after the stop waited for the old group, and the log lacked 10 or 11 commits. From 5 s on, none of 8 did.
+- Two backups started 1 s after a third with the same certificate had stopped under 4 to 6 MB/s of commits. The copies exceeded the memory, and one of the two lacked 8 to 10 commits in 3 of 5 runs. That is a cost of the fix, which stays because a reboot is likelier.
