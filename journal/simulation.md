@@ -167,6 +167,13 @@ Before release 0.3.1, six builds from `2f8b3403` to `6ecc2b3a` ran 73,240 ordina
 | 2,036,006,807 | [`db check` omitted a shrunk database](bug-check-omits-shrunk-database.md) |
 | 2,036,007,062 | [A drained node conflicts](bug-abandoned-node-freezes-map.md#a-drained-node), open |
 
+A later build, `ba8035d6`, ran 28,500 ordinary and 6,000 incident seeds. Four failed:
+
+| Seeds | Cause |
+|---|---|
+| 37,001,711, 37,003,870 and 37,019,006 | [A new member restarts beside a lost disk](bug-rejoined-member-stops-its-group.md#what-remains), in a group of three, open |
+| 2,037,003,726 | A fault of the checker, which is unchanged. A drain left a group with three members for 2 s, and both disks with a commit of that time were then restored. That loss is permitted, and the recovery listed it. The checker samples the sizes of the groups, and had seen only four members |
+
 Each failure of the first two runs in the first table but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
 bug, except for 63,220 and 25,575, where the fix changes an earlier event; their diagnosis rests on the failing log and the scenario.
 
