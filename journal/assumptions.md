@@ -11,7 +11,7 @@ Each has a regression test. "Reproduced" means that the test was seen to fail be
 | Assumption | What happens instead | Evidence | Fix |
 |---|---|---|---|
 | The exit destructor can call Go | `exit` in a signal handler waited forever for the commit that it had interrupted | Reproduced, `TestCHostExitsFromSignalHandler` | No release on the signal stack; the lease expires. A per-thread flag would keep the release for an idle host, but not cover an interrupted `malloc` |
-| A new connection calls `xOpen` | With `cache=shared` it joins the failed connection's file, and keeps that alive | Reproduced, `TestPoolReplacesFailedConnections` | [No lookup finds a cache](bug-shared-cache-ignores-uri.md) |
+| A new connection calls `xOpen` | With `cache=shared` it joins the failed connection's file, and keeps that alive | Reproduced, `TestPoolReplacesFailedConnections` | [No lookup finds a cache](bugs/bug-shared-cache-ignores-uri.md) |
 | Nobody else writes to a spill file | In a host with a closed stdout it gets that descriptor, where a print changes pages before their checksums exist | Descriptor reproduced, `TestSpillFileAvoidsStandardDescriptors` | Descriptors from 3, as in SQLite |
 | A delete ends with its checkpoint | After a crash the stripes stayed, and a second delete failed | Reproduced, `TestDeleteFinishesAnInterruptedDelete` | A delete opens a missing database whose log is not trimmed |
 | Only SQLite's threads and the volume panic | Pollers, completions, renewals, reacquisition, fences and log readers ended the host | Injected panics in `transport` and `quorum` | Package `panics` |

@@ -22,7 +22,7 @@ The clock of such a machine also stands still. Its lease then never lapses, and 
 
 ## What remains
 
-If a disk of the winner is lost before anything follows the disputed record, two copies stand against two, and [nothing tells them apart](bug-cloned-owner-and-lost-disk.md). The database then counts as damaged until an operator keeps one.
+If a disk of the winner is lost before anything follows the disputed record, two copies stand against two, and [nothing tells them apart](bugs/bug-cloned-owner-and-lost-disk.md). The database then counts as damaged until an operator keeps one.
 An owner whose clock has stopped and that reaches no member cannot learn that it has been replaced.
 
 ## Reads that waited for a dead node

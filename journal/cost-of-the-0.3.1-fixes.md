@@ -21,7 +21,7 @@ Two later comparisons with `35f76b0e` used the same method on a busier host:
 | `server` | `f9a2df16` | 61,100 (56,500-63,000) | 60,300 (59,500-65,000) |
 | `pool`, for 10 s | `fba19e08` | 608 (556-640) | 661 (659-712) |
 
-In both, the whole run took 3% more CPU time. The pool's runs follow the [change of the lock queue](bug-busy-error-precedes-timeout.md), and their storage CPU per commit varied by a tenth.
+In both, the whole run took 3% more CPU time. The pool's runs follow the [change of the lock queue](bugs/bug-busy-error-precedes-timeout.md), and their storage CPU per commit varied by a tenth.
 
 ## The release
 

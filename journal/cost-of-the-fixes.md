@@ -28,4 +28,4 @@ The same comparison for `942210a` is noisier: the VM waited for its host's CPUs 
 
 Only the p99 of `slice` with a rollback journal is outside the noise: 26% higher at saturation. Its cause was not traced.
 
-The runs have no faults. [Python's wrappers](bug-connectors-still-hide-failed-commits.md#cost) have their own figures.
+The runs have no faults. [Python's wrappers](bugs/bug-connectors-still-hide-failed-commits.md#cost) have their own figures.

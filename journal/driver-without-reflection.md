@@ -1,6 +1,6 @@
 # The Go driver uses no private field of mattn/go-sqlite3
 
-For [the rows of a write](bug-go-query-hides-failed-commit.md) and [a failed `RELEASE`](bug-failed-release-leaves-transaction-open.md), release 0.2.1 read six private fields by reflection, and wrote two.
+For [the rows of a write](bugs/bug-go-query-hides-failed-commit.md) and [a failed `RELEASE`](bugs/bug-failed-release-leaves-transaction-open.md), release 0.2.1 read six private fields by reflection, and wrote two.
 `go.mod` sets only a minimum version, so an application's upgrade could fail every `sql.Open`. A model that reviewed the design found that one of the fields was only four months old.
 
 ## Replacements

@@ -711,7 +711,7 @@ The longest transaction took 39 s. The check omits power losses, full disks, S3 
 
 **A replaced monitor exited at its first start,** in one of five replacements. The leader had removed the predecessor and added the new member.
 etcd's `bootstrapExistingClusterNoWAL` then fetched the member list from the first peer that answered, and got one with only two members. That peer was probably a follower that had not yet applied the addition.
-The next start joined. [The monitor now repeats both](bug-joining-monitor-exits.md).
+The next start joined. [The monitor now repeats both](bugs/bug-joining-monitor-exits.md).
 
 **The status called two empty disks old.** Both nodes had been restored earlier in that run, a rehearsal at `a8f679b`, and were wiped later.
 `hasOldDisk` counts the earlier record whenever a group waits for the node. The warning then suggests `accept-old-disk`; `node abandon` worked as documented.

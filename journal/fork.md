@@ -9,7 +9,7 @@ Under `gunicorn --preload`, Django's settings load the extension in the master. 
 | Option | Outcome |
 |---|---|
 | Tell users to load the extension in a hook after the fork | That was 0.1.0's rule, and its own Django example broke it |
-| Start the runtime at the first open | Not enough: it fails again once the master runs a query at start-up. It is done [for another reason](bug-closed-descriptors-after-load.md) |
+| Start the runtime at the first open | Not enough: it fails again once the master runs a query at start-up. It is done [for another reason](bugs/bug-closed-descriptors-after-load.md) |
 | Restart the runtime in the child | Not built. Its heap and scheduler are in an unknown state |
 | Load a second copy of the library, and register its VFS | Not built. SQLite has already chosen the old VFS when the child's first open arrives |
 | Load a second copy, and use only its request queue | Chosen. No host thread enters Go, so one pointer connects the old glue to the new runtime |

@@ -71,5 +71,5 @@ It succeeded, and stored a copy of a discarded row in the attached file. The syn
 ## What remains
 
 - A definite failure of a group, such as `SQLITE_FULL` from the nodes, also ends the read transactions that have seen nothing pending. [The manual](../docs/sqlite.md#group-commit) promises that for every failed pending commit, so only a new size limit is a known issue. A size limit that the client knows fails only its own commit.
-- `SQLITE_FCNTL_DATA_VERSION` can [change for a pending commit](bug-first-page-shows-pending-commit.md#what-remains).
+- `SQLITE_FCNTL_DATA_VERSION` can [change for a pending commit](bugs/bug-first-page-shows-pending-commit.md#what-remains).
 - In a rollback mode, a rollback keeps the write lock while it waits.

@@ -4,7 +4,7 @@
 
 A restore from disk snapshots reuses LSNs, epochs and map versions. Release 0.2.1 inferred from side evidence which history a node belonged to: up to 16 past registrations in each row,
 a count of the nodes that had written since, comparisons of two maps, and two unknown processes in a client. Each test of that code found another sequence that left no evidence.
-[A returning node](bug-returning-node-overrides-restored-cluster.md) still destroyed newer commits, and [an empty node beside empty monitors](bug-empty-node-of-blank-monitors.md) counted as a copy.
+[A returning node](bugs/bug-returning-node-overrides-restored-cluster.md) still destroyed newer commits, and [an empty node beside empty monitors](bugs/bug-empty-node-of-blank-monitors.md) counted as a copy.
 
 ## Options
 
@@ -58,6 +58,6 @@ A small model, which is not in this repository, had compared variants of the las
 ## What no rule can detect
 
 - Commits that no running machine knows of. Every machine is then in a state that a power loss also gives.
-- A restore that loses only unreported writes, and no tick that their holder saw. The holder's position is then covered, as after a power loss. [Its logs can still show it](bug-returning-node-with-unreported-writes.md).
+- A restore that loses only unreported writes, and no tick that their holder saw. The holder's position is then covered, as after a power loss. [Its logs can still show it](bugs/bug-returning-node-with-unreported-writes.md).
 - A later snapshot of an absent node. Restored monitors cannot know of it, so both histories can be written.
 - A majority that was replaced on other machines and still runs. A commit needs no monitor, so it serves the clients that reach nothing else (`TestKnownBugReplacedMajorityAllowsSecondHistory`).

@@ -83,4 +83,4 @@ The first queue starved every connection that does not sleep in this VFS, becaus
 Such a connection now queues for up to 10 ms at the start of its next transaction, where it holds no lock, but only if the queue has granted the lock to others since its first attempt.
 It keeps its position until it is served. Counting from its last attempt still starved it beside transactions of 50 ms. The other option was to leave the lock free for a part of the time, which a poll every 100 ms would mostly miss.
 
-A grant can end the last sleep that `busy_timeout` allows. [The statement's next lock then waits for the rest](bug-busy-error-precedes-timeout.md).
+A grant can end the last sleep that `busy_timeout` allows. [The statement's next lock then waits for the rest](bugs/bug-busy-error-precedes-timeout.md).

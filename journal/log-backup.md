@@ -13,7 +13,7 @@ Options without figures were compared on paper only.
 | How to find the service | Polling a known lock name costs requests without a service. The reply to an activity report comes after 2 s, so a short process would forward nothing. A field in the map needs an admin certificate | Services announce themselves to the nodes, and one byte in each reply says so. A client knows before its first record |
 | How to trust it | A new role needs new certificates | Its client certificate, whose identity the node lists. It gets only what it could read anyway |
 | Whose clock | With a slow clock on an app server, a restore to just before a mistake would include it | Ages, converted to the service's clock, so that a time is late but never early |
-| When to acknowledge | After the upload. Each close would wait a second | On receipt. The owner [retains the records](bug-backup-gap-after-kill.md) until the upload, if it has the memory |
+| When to acknowledge | After the upload. Each close would wait a second | On receipt. The owner [retains the records](bugs/bug-backup-gap-after-kill.md) until the upload, if it has the memory |
 | Which database a record belongs to | A stored identity changes the checkpoint's format | The checksum chain. Deletions and bulk loads are not forwarded, so no chain spans two databases of one name |
 | Where a regrouping reads | A local journal needs a second path for the bundles of a dead service | Always from the bucket |
 | A lost object or a gap | A flag that a run's predecessor was stored misses the loss of the last object | A marker for each object, which doubles the uploads |
@@ -54,5 +54,5 @@ CPU was at most 1.08 times as high. The p99 was 0.84 to 1.60 times as high, and 
 
 ## What remains
 
-A transaction in chunks is always [a gap](bug-backup-gap-after-large-transaction.md), which only a pass closes.
+A transaction in chunks is always [a gap](bugs/bug-backup-gap-after-large-transaction.md), which only a pass closes.
 A service trusts no log that it has not received itself, so after its start each changed database gets a point, at 40 a second.

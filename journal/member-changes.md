@@ -2,7 +2,7 @@
 
 ## Problem
 
-[Two](bug-host-loss-during-a-swap.md) [fixes](bug-host-loss-while-groups-resize.md) had each added a case to the count of a catch-up's sources: the swapped-out node, the node removed from five, the added member.
+[Two](bugs/bug-host-loss-during-a-swap.md) [fixes](bugs/bug-host-loss-while-groups-resize.md) had each added a case to the count of a catch-up's sources: the swapped-out node, the node removed from five, the added member.
 Three outages remained in which the loss of one host stopped a group or was never repaired.
 
 ## Invariant
@@ -49,4 +49,4 @@ Reasoning had found a third before: a node that returns to the slot leaves `Repl
 
 Four nodes on three hosts stop while the host with two is down, also without a change: two nodes cannot hold three copies.
 A new member that restarts before its first vote, beside a lost host, may have voted and lost its disk. The group then waits, as after any restart beside two stopped members.
-A node that rejoins its group is such a new member: its disk is no source until it has caught up. [With a watermark](bug-rejoined-member-stops-its-group.md) it counts its own copy after a restart too.
+A node that rejoins its group is such a new member: its disk is no source until it has caught up. [With a watermark](bugs/bug-rejoined-member-stops-its-group.md) it counts its own copy after a restart too.

@@ -43,7 +43,7 @@ opens without commits that the newest of the five snapshots holds.
 | The map | Not built. Every node and client would copy a new version every second |
 | One key in etcd | Chosen, but not sufficient: monitors often share machines, and so snapshots, with nodes |
 | Also every other member of the node's groups | Not built. In a large cluster that is hundreds of positions in each heartbeat |
-| Also eight witnesses, spread over the node IDs | Chosen. They get the position in the replies to their heartbeats, store it, and send it back. Without a monitor they [get it directly](bug-restored-disks-hide-commits.md) |
+| Also eight witnesses, spread over the node IDs | Chosen. They get the position in the replies to their heartbeats, store it, and send it back. Without a monitor they [get it directly](bugs/bug-restored-disks-hide-commits.md) |
 
 A new leader registers a node only when its witnesses have reported, or after the down timeout. That alone fails if the restored machines start long before the others:
 the old nodes can merge from a witness before their next heartbeat warns them. So sources also hand their witnessed positions to a merging node.

@@ -43,7 +43,7 @@ The rule is now: an attempt to open a Picket database, outside a statement, has 
 ## sqlite3_serialize
 
 SQLite before 3.55 replaces a page that it cannot read with zeros, and no result code of the VFS changes that. Zero pages also occur in valid databases, so the
-image proves nothing. The Go driver compares the file's count of failed reads before and after the call. The extension [reads the pages in advance](bug-serialize-returns-corrupt-image.md).
+image proves nothing. The Go driver compares the file's count of failed reads before and after the call. The extension [reads the pages in advance](bugs/bug-serialize-returns-corrupt-image.md).
 
 ## Resuming an import
 

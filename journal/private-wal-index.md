@@ -71,7 +71,7 @@ That build had other changes too, and the cause is not known.
 ## Wrong guesses
 
 - **That 8 bytes per frame need no attention.** Overlapping readers prevent a restart, and every connection has its own index. A model that tested the change found 32 writers growing from 93 to 343 MiB in 1.2 million frames.
-  SQLite keeps the regions' addresses, so they can be neither freed nor reused. Their pages are now released: 47 to 54 MiB. Address space and page tables still grew, until [a commit restarted the WAL](bug-wal-never-restarts.md).
+  SQLite keeps the regions' addresses, so they can be neither freed nor reused. Their pages are now released: 47 to 54 MiB. Address space and page tables still grew, until [a commit restarted the WAL](bugs/bug-wal-never-restarts.md).
 - **That the misses of the page cache can be compared.** SQLite 3.55 reads the overflow pages of a local file past its cache. The test compares the pager's data version instead. Seed 54 then differed by one frame, also with 0.2.1: the guard of `sqlite3_serialize` empties the page cache, which moves a spill. The test now empties both caches there.
 - **That the C code would shrink.** With the lock queue it has grown from 4,390 to 4,740 lines. Claiming a snapshot and writing the header must be C, or else each read after another connection's commit would cost a hand-off.
 

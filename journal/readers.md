@@ -49,7 +49,7 @@ Each fault has a test that failed before its fix.
 |---|---|
 | After an import with an equal schema cookie, SQLite kept the old schema and returned another table's row | The VFS hashes the pages of `sqlite_schema` after each change, and shows a cookie that rises with the hash. A change of epoch is no sign, because the importer's barrier precedes its commit |
 | `locking_mode=EXCLUSIVE` kept the first state forever | A reader declines it |
-| A snapshot with `cache=shared` could share the live database's cache | [No cache is shared](bug-shared-cache-ignores-uri.md) |
+| A snapshot with `cache=shared` could share the live database's cache | [No cache is shared](bugs/bug-shared-cache-ignores-uri.md) |
 | A reader with round trips of 40 ms never started beside a checkpoint every 10 ms | It probes an upper bound of the committed LSNs once, and then requests any later checkpoint together with the pins. Pinning before the log read would not have helped, because the log is trimmed too |
 | A live owner that had regained its lease without a barrier stalled readers until its next checkpoint | It requests that checkpoint. It does not keep the payload for a rewrite |
 | Members that had missed a dead owner's epoch answered a copy with "not found", so no takeover followed | They report the epoch |

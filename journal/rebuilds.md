@@ -87,7 +87,7 @@ A second run, while other work loaded the disk, showed the same order for the re
 | The same at 11,200 commits/s | 19; 30, 50 | 23; 38, 142 |
 
 That VM's disk varied by a factor of two between runs, so these pairs prove little. In the second row one stall of 100 ms sets the 28 ms, and the other intervals had 9 to 17.
-The third row is worse than before. The lowest share was then halved without a measurement, and [has been restored](bug-repair-below-its-minimum.md). Both 120 MB/s and 1.5 times the p99 remain missed on a shared disk. [Separate disks](cluster-questions.md) must decide.
+The third row is worse than before. The lowest share was then halved without a measurement, and [has been restored](bugs/bug-repair-below-its-minimum.md). Both 120 MB/s and 1.5 times the p99 remain missed on a shared disk. [Separate disks](cluster-questions.md) must decide.
 
 ## The rate without a disk
 

@@ -5,7 +5,7 @@
 In release 0.2.1, `node abandon` lowered a group's number of catch-up sources, and `accept-old-disk` made an old disk a source. Everything else was inferred later:
 each first open searched all nodes, the monitors searched again so that opens could stop doing so, and seven further mechanisms decided which disks such a search had seen.
 Four known issues remained: a given-up disk could return, an old directory could displace the only copy, intact databases needed every node beside a damaged one, and two commands did not add up.
-[The first of those fixes](bug-use-after-accepted-loss.md) links to the others.
+[The first of those fixes](bugs/bug-use-after-accepted-loss.md) links to the others.
 
 The cause was that no single moment decided which disks count. [The design page](../docs/design/recovery.md) describes the replacement.
 Its rules come from a small executable model, which had no member changes, moved logs, hints, chunks, floors, purges, readers or delayed messages.

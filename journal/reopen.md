@@ -20,7 +20,7 @@ A connection in WAL mode has lost its shared lock meanwhile, so the engine check
 | The worker keeps the old agent's shared memory, which has the last record's checksum and the epoch | Chosen. Every owner writes a barrier, so any other one shows in the checksum chain, or has trimmed that record |
 
 A second restart trims the record of a connection that was idle meanwhile. So consecutive ownerships share a random ID, which the next agent adopts from the first connection that proves its record.
-The agent also [saves those IDs](bug-idle-connection-fails-after-two-agents.md).
+The agent also [saves those IDs](bugs/bug-idle-connection-fails-after-two-agents.md).
 
 ## Has the database been replaced?
 

@@ -47,7 +47,7 @@ A seed has about 260 commits and 60 opens, and takes about 1.1 core-seconds, mea
 
 ## A false report that remains
 
-Seed 2032002635 is [a bug](bug-read-waits-for-stalled-read-ahead.md), but 2035002798 at `6ecc2b3a` is a fault of the checker. It reports that an open lacks a commit whose record was in a moved log, on nodes that have survived.
+Seed 2032002635 is [a bug](bugs/bug-read-waits-for-stalled-read-ahead.md), but 2035002798 at `6ecc2b3a` is a fault of the checker. It reports that an open lacks a commit whose record was in a moved log, on nodes that have survived.
 A checkpoint had freed that record a minute earlier, and the nodes had forgotten the empty log after six leases of 2 s. Then the operator abandoned all five disks of the group with the lock and both shards. No surveyed disk had a trace of the database, so its loss is permitted.
 The checker does not know which records a checkpoint has freed. It is unchanged, because excusing every checkpointed commit would also excuse those whose shards survive. A sound rule, which was not built, excuses one only if no surveyed disk has a trace of its database.
 

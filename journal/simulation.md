@@ -160,18 +160,18 @@ Before release 0.3.1, six builds from `2f8b3403` to `6ecc2b3a` ran 73,240 ordina
 
 | Seeds | Cause |
 |---|---|
-| 31,005,710 | [A blank answer of a later process](bug-blank-answer-of-later-process.md), fixed |
-| 34,001,328 and 785,000,047 | [A new member restarts beside a lost disk](bug-rejoined-member-stops-its-group.md#what-remains), open |
-| 2,032,002,635 | [A read waits for a read-ahead](bug-read-waits-for-stalled-read-ahead.md), open |
+| 31,005,710 | [A blank answer of a later process](bugs/bug-blank-answer-of-later-process.md), fixed |
+| 34,001,328 and 785,000,047 | [A new member restarts beside a lost disk](bugs/bug-rejoined-member-stops-its-group.md#what-remains), open |
+| 2,032,002,635 | [A read waits for a read-ahead](bugs/bug-read-waits-for-stalled-read-ahead.md), open |
 | 2,035,002,798 | [A fault of the checker](restore-seeds.md#a-false-report-that-remains) |
-| 2,036,006,807 | [`db check` omitted a shrunk database](bug-check-omits-shrunk-database.md) |
-| 2,036,007,062 | [A drained node conflicts](bug-abandoned-node-freezes-map.md#a-drained-node), open |
+| 2,036,006,807 | [`db check` omitted a shrunk database](bugs/bug-check-omits-shrunk-database.md) |
+| 2,036,007,062 | [A drained node conflicts](bugs/bug-abandoned-node-freezes-map.md#a-drained-node), open |
 
 A later build, `ba8035d6`, ran 28,500 ordinary and 6,000 incident seeds. Four failed:
 
 | Seeds | Cause |
 |---|---|
-| 37,001,711, 37,003,870 and 37,019,006 | [A new member restarts beside a lost disk](bug-rejoined-member-stops-its-group.md#what-remains), in a group of three, open |
+| 37,001,711, 37,003,870 and 37,019,006 | [A new member restarts beside a lost disk](bugs/bug-rejoined-member-stops-its-group.md#what-remains), in a group of three, open |
 | 2,037,003,726 | A fault of the checker, which is unchanged. A drain left a group with three members for 2 s, and both disks with a commit of that time were then restored. That loss is permitted, and the recovery listed it. The checker samples the sizes of the groups, and had seen only four members |
 
 Each failure of the first two runs in the first table but 228 and 3,093 was replayed on its commit, and then with only the fix, or a minimal equivalent of it. All passed. The two logs are identical up to the
@@ -212,7 +212,7 @@ An earlier owner last renewed before the fence, so one lease covers its deadline
 Delaying the drop was not built, because it would also delay erasures and drains. A deadline is valid for one process only, so the epoch is not stored.
 A node that has restarted since the fence, or has the epoch only from a transfer, keeps nothing after the drop, like a node that missed the fence.
 
-The monitors now [ignore such a heartbeat](bug-restart-voids-watermark.md) altogether.
+The monitors now [ignore such a heartbeat](bugs/bug-restart-voids-watermark.md) altogether.
 
 ## Not covered
 

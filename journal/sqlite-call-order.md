@@ -26,7 +26,7 @@ With a super-journal SQLite ignores errors of the second phase. There a missing 
 
 ## Which attached databases have changed
 
-[bug-failed-commit-is-stored.md](bug-failed-commit-is-stored.md) and [bug-refused-transaction-is-stored.md](bug-refused-transaction-is-stored.md) have since removed most of the limits below, and the unknown outcome of the last section.
+[bug-failed-commit-is-stored.md](bugs/bug-failed-commit-is-stored.md) and [bug-refused-transaction-is-stored.md](bugs/bug-refused-transaction-is-stored.md) have since removed most of the limits below, and the unknown outcome of the last section.
 
 A rollback journal has a header exactly while its transaction has changes, and `SQLITE_FCNTL_JOURNAL_POINTER` lets the VFS read it,
 for local and in-memory journals too. A WAL shows nothing before its commit, and SQLite commits the databases in order.

@@ -8,7 +8,7 @@ with attached databases. Sources: `pager.c` and `vdbeaux.c` of 3.54.1, and tests
 ## Decisions
 
 [sqlite-call-order.md](sqlite-call-order.md) replaces those about the super-journal and about two databases, and
-[bug-failed-commit-is-stored.md](bug-failed-commit-is-stored.md) those about `SQLITE_FCNTL_SYNC`, the shrinking commit and the rollback.
+[bug-failed-commit-is-stored.md](bugs/bug-failed-commit-is-stored.md) those about `SQLITE_FCNTL_SYNC`, the shrinking commit and the rollback.
 
 **`SQLITE_FCNTL_SYNC` commits.** The volume then only ever holds whole transactions, so no journal is ever hot.
 `xAccess` answers "missing" for every journal and WAL, `xDelete` does nothing, and a journal is a private buffer of

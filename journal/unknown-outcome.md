@@ -49,5 +49,5 @@ Most hosts show only "disk I/O error", and few set `sqlite3_log`. The client was
 
 ## What remains
 
-[bug-failed-contender-evicts-owner.md](bug-failed-contender-evicts-owner.md) covers a contender whose open fails, and
-[bug-exclusive-mode-hides-transactions.md](bug-exclusive-mode-hides-transactions.md) replaces what this page says about exclusive mode.
+[bug-failed-contender-evicts-owner.md](bugs/bug-failed-contender-evicts-owner.md) covers a contender whose open fails, and
+[bug-exclusive-mode-hides-transactions.md](bugs/bug-exclusive-mode-hides-transactions.md) replaces what this page says about exclusive mode.

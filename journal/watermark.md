@@ -26,7 +26,7 @@ writes. One restored disk and two stopped nodes would then lose a commit, where 
 Both are a *watermark*. It proves a group's copy under three conditions, each of which has a mutation:
 
 1. Both logs have reached its position.
-2. It is from the previous registered process. The map has the versions of the last two registrations. Boot IDs would not do, because a process that has never voted can be registered again. [Such a process](bug-restart-voids-watermark.md) does not break the chain.
+2. It is from the previous registered process. The map has the versions of the last two registrations. Boot IDs would not do, because a process that has never voted can be registered again. [Such a process](bugs/bug-restart-voids-watermark.md) does not break the chain.
    Restored monitors can have forgotten a process. A comparison with the sources' maps did not suffice for that, and [was replaced](purge-and-watermark-review.md#restored-monitors).
 3. The group's last catch-up is not older than the unbroken chain of proofs. Otherwise a second restart would make an old disk valid: the first process on it writes a correct watermark without ever voting.
 
@@ -35,7 +35,7 @@ Both are a *watermark*. It proves a group's copy under three conditions, each of
 A member with a proven copy equals a process that has paused, so it keeps its stored catch-up generation. A removal still waits for its real catch-up.
 It has only lost its leases and its unflushed grants. It therefore copies two other members, which with itself intersect every majority, and assumes a full lease.
 
-A normal catch-up comes first wherever it is possible, because it learns when leases end. A disk that is behind its watermark [is recorded as old](bug-restored-disks-hide-commits.md).
+A normal catch-up comes first wherever it is possible, because it learns when leases end. A disk that is behind its watermark [is recorded as old](bugs/bug-restored-disks-hide-commits.md).
 
 ## Result
 

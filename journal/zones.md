@@ -10,7 +10,7 @@ A zone has the limits of a host: one replica and two members. The planner uses t
 
 | Question | Options | Choice |
 |---|---|---|
-| When do zones apply? | From the first label: a half-labeled cluster moves data twice. When all nodes have one: a new node without a label ends the protection | When every active *member* has one. The map [stores that](bug-missing-label-ends-zones.md), and a node without a zone then gets no groups |
+| When do zones apply? | From the first label: a half-labeled cluster moves data twice. When all nodes have one: a new node without a label ends the protection | When every active *member* has one. The map [stores that](bugs/bug-missing-label-ends-zones.md), and a node without a zone then gets no groups |
 | What stops the replacement of a zone? | The limits suffice with three zones, but not with four, and standbys would still move | The detector counts no silence toward the lost timeout while a node's whole zone is silent. That timeout starts again when its first node returns |
 | What bounds the hints? | A report from the standby, and a promotion by the monitors. Its field was added and removed again | Nothing new. A standby already copies a shard at the bound, whatever its zone, and keeps it until three replicas have that version |
 | What does the drain of a zone do? | Five members in two zones would let one zone hold all copies of a commit | Groups shrink to two members in each zone, and only the limit for replicas is lifted |

@@ -1,7 +1,7 @@
 // The commit point. SQLite runs the first phase of a commit on each database of the connection in
 // turn, deletes the super-journal if it has one, and then runs the second phases. It rolls back
 // after any error before the second phases, so a commit is stored as late as SQLite still reports
-// its failure. See journal/bug-failed-commit-is-stored.md.
+// its failure. See journal/bugs/bug-failed-commit-is-stored.md.
 #include <stddef.h>
 
 #include "glue.h"

@@ -1,7 +1,7 @@
 // Finds an open database file for the calls that SQLite makes without one.
 //
 // Each transaction in a rollback mode makes a lookup, so the index is a hash table with a mutex for
-// each bucket. See journal/bug-journal-open-searches-all-files.md.
+// each bucket. See journal/bugs/bug-journal-open-searches-all-files.md.
 #include <pthread.h>
 
 #include "glue.h"

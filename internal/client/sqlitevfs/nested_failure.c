@@ -2,7 +2,7 @@
 //
 // SQLITE_IOERR and SQLITE_FULL make a statement roll back the whole transaction. The program's call
 // would succeed, and its next statements would commit alone.
-// See journal/bug-outage-splits-transaction.md.
+// See journal/bugs/bug-outage-splits-transaction.md.
 #include <string.h>
 
 #include "failure.h"

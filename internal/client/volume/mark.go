@@ -12,7 +12,7 @@ import (
 // Rows can be chosen to give two payloads one checksum, and clones of one process can make equal changes.
 //
 // Invariant: each chunk has a delta.Mark that nobody can predict, and the checksum of each record that writes blocks
-// depends on a nonce of its commit. See journal/bug-equal-checksums.md and journal/bug-clones-commit-equal-change.md.
+// depends on a nonce of its commit. See journal/bugs/bug-equal-checksums.md and journal/bugs/bug-clones-commit-equal-change.md.
 
 // markChunk marks the last delta of payload, which begins at start and is whole. Equal payloads with one key stay equal.
 func markChunk(payload []byte, start int, key uint64) []byte {

@@ -1,6 +1,6 @@
 # A node that had missed a restore replaced later commits
 
-[History positions](history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
+[History positions](../history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
 
 Found by a model that tested the clients. Release 0.2.0 has it too.
 
@@ -76,7 +76,7 @@ That version also kept only eight starts, so eight more restarts hid the restore
 
 ## What remains
 
-Nothing since release 0.3.0, whose [recovery](recovery.md) and [history positions](history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
+Nothing since release 0.3.0, whose [recovery](../recovery.md) and [history positions](../history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
 
 The node is admitted as before in these cases:
 

@@ -5,7 +5,7 @@ One restart suffices if a short job then uses the database, and its agent exits 
 
 ## Cause
 
-The log proves only who the previous owner was. Earlier ones are linked by [a shared ID](reopen.md#has-another-server-owned-the-database), which an agent learned only from a connection of its predecessor.
+The log proves only who the previous owner was. Earlier ones are linked by [a shared ID](../reopen.md#has-another-server-owned-the-database), which an agent learned only from a connection of its predecessor.
 
 ## Fix
 

@@ -4,7 +4,7 @@
 
 **How it showed.** The latency of commits rose by 1 ms each second, whatever repair did. Repair then had 0.14 of its 8 pages in progress, which is about its lowest share.
 
-**Cause.** The [baseline](rebuilds.md) is the median of up to 16 windows, and so about 22 s old. Repair takes any rise of a quarter since then for its own effect.
+**Cause.** The [baseline](../rebuilds.md) is the median of up to 16 windows, and so about 22 s old. Repair takes any rise of a quarter since then for its own effect.
 
 **Why it stays.** The first version used the latest pauses, and passed this test. But queues that repair had built outlasted those pauses, so it raised its share on a saturated node. Repair keeps its documented minimum.
 

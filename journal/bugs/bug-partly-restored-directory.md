@@ -26,6 +26,6 @@ Those shards have a high version, so they pass for current ones, and exports mix
 ## Limits
 
 A restore of selected files, without their directory's marker, is left to the checks of that store. So is a store of release 0.2.1 that is copied over a later one without deleting it.
-A part of the same disk with no recovery in between still starts, and counts as [an old disk](old-disks.md).
+A part of the same disk with no recovery in between still starts, and counts as [an old disk](../old-disks.md).
 A store of a history that a restore has lost [is refused](bug-store-of-lost-history.md).
 A new ID at each start would catch only the directories that are separated by a restart, and would refuse those of the same history too.

@@ -1,6 +1,6 @@
 # A returning node replaced later commits by unreported ones, or discarded those
 
-Found by a model that tested [history positions](history-positions.md), and shown in the simulation. **Part of it is open.**
+Found by a model that tested [history positions](../history-positions.md), and shown in the simulation. **Part of it is open.**
 
 ## How it showed
 

@@ -9,7 +9,7 @@ One host with two nodes stopped within a second of `picket node drain`. Up to a 
 ## Cause
 
 A swap takes the vote from a running member before its successor has caught up. With two other members down, the successor needs the swapped-out node as its third source.
-That node no longer voted, so it counted as restarted, and [a new member trusts a restarted source](merge.md#decisions-within-it) only if it has a copy to spare.
+That node no longer voted, so it counted as restarted, and [a new member trusts a restarted source](../merge.md#decisions-within-it) only if it has a copy to spare.
 
 ## Fix
 

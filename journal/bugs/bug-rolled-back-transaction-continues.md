@@ -9,7 +9,7 @@ A [failed `RELEASE`](bug-failed-release-leaves-transaction-open.md) is the rever
 
 ## Fix
 
-From such a failure until the program has ended its transaction, the VFS sees each statement, and applies [four rules](../docs/design/vfs.md#failed-transactions). `ROLLBACK` succeeds, and a program that has shown that it assumes the old transaction can write nothing.
+From such a failure until the program has ended its transaction, the VFS sees each statement, and applies [four rules](../../docs/design/vfs.md#failed-transactions). `ROLLBACK` succeeds, and a program that has shown that it assumes the old transaction can write nothing.
 sqlite-jdbc and Python's `autocommit=False` always assume it. The extension reads the mode of the calling Java connection, and Python's wrappers read the attribute.
 sqlite-jdbc also assumes a transaction after the `begin immediate;` that follows its rollback has met a lock, so the VFS treats that as a rollback. The one after a commit has [its own fix](bug-java-reports-busy-after-commit.md).
 

@@ -1,6 +1,6 @@
 # An empty node that blank monitors have registered is a source
 
-[History positions](history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
+[History positions](../history-positions.md) have since replaced the mechanism of this page, and closed what it lists as remaining, within their own limits.
 
 A model that tested the operator's procedures suspected it, and the simulation shows it.
 
@@ -21,9 +21,9 @@ But a new cluster stayed unavailable if its nodes lost power between their regis
 
 ## What remains
 
-Nothing since release 0.3.0, whose [recovery](recovery.md) and [history positions](history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
+Nothing since release 0.3.0, whose [recovery](../recovery.md) and [history positions](../history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
 
-[The procedure](../docs/operations.md#a-majority-of-the-monitors-has-lost-its-disks) now starts nodes with empty directories after `restore-map`. A supervisor that starts one earlier can still cause the loss.
+[The procedure](../../docs/operations.md#a-majority-of-the-monitors-has-lost-its-disks) now starts nodes with empty directories after `restore-map`. A supervisor that starts one earlier can still cause the loss.
 
 ## Tests
 

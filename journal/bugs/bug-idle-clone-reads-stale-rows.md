@@ -6,7 +6,7 @@ A model that tested the core started one machine twice from a memory snapshot. O
 
 ## Cause
 
-Both [clones](cloned-owners.md) renew with one token and epoch. A renewal compared only the member's checkpoint with the owner's last commit, and small commits cause a checkpoint only after about a minute.
+Both [clones](../cloned-owners.md) renew with one token and epoch. A renewal compared only the member's checkpoint with the owner's last commit, and small commits cause a checkpoint only after about a minute.
 
 ## Fix
 

@@ -1,6 +1,6 @@
 # A monitor on an empty directory exited once
 
-Found by a model that ran [the fault check](fault-check.md#the-check-of-release-030s-features-together), in one of five replacements.
+Found by a model that ran [the fault check](../fault-check.md#the-check-of-release-030s-features-together), in one of five replacements.
 
 ## Cause
 

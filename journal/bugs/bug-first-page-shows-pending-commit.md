@@ -1,6 +1,6 @@
 # sqlite_dbpage and the backup API showed a commit that failed
 
-A model that wrote the [group commit](group-commit.md#the-counters-of-page-1) found it by reading. With `group_commit=1`, a read transaction that began beside a pending commit got that commit's page 1 from `sqlite_dbpage` and from the backup API, and its page count, even after the commit had failed.
+A model that wrote the [group commit](../group-commit.md#the-counters-of-page-1) found it by reading. With `group_commit=1`, a read transaction that began beside a pending commit got that commit's page 1 from `sqlite_dbpage` and from the backup API, and its page count, even after the commit had failed.
 
 ## Cause
 

@@ -4,7 +4,7 @@ Found by a model that read this journal for admitted faults, and shown in the si
 
 ## How it shows
 
-Two [clones of one process](cloned-owners.md) send different records for one LSN. A, B and C acknowledge the first. D and E store the second, whose commit fails.
+Two [clones of one process](../cloned-owners.md) send different records for one LSN. A, B and C acknowledge the first. D and E store the second, whose commit fails.
 The first clone commits nothing more, and C then loses its disk. C copies the second record from D and E, and the next open keeps that one.
 
 ## No rule can choose

@@ -10,7 +10,7 @@ A record depended only on its predecessor, the epoch and the changed bytes. Equa
 
 ## Fix
 
-Each commit draws a nonce from the kernel when it is sent, and the nonce selects one of the equivalent encodings of its blocks. The records then differ, so every rule for [conflicting records](cloned-owners.md) applies.
+Each commit draws a nonce from the kernel when it is sent, and the nonce selects one of the equivalent encodings of its blocks. The records then differ, so every rule for [conflicting records](../cloned-owners.md) applies.
 
 | Commit | Carrier of the nonce |
 |---|---|

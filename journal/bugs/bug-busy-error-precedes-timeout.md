@@ -2,7 +2,7 @@
 
 A model that followed up leads found it, in the rollback modes: with a timeout of 328 ms, a statement failed after about 260 ms.
 
-A grant of the [lock queue](lock-queue.md) ends a sleep of SQLite's busy handler early, but SQLite counts all of it. The queue adds the unused time to the next sleep. After the last sleep there is none, so the statement failed if it needed another lock that was held.
+A grant of the [lock queue](../lock-queue.md) ends a sleep of SQLite's busy handler early, but SQLite counts all of it. The queue adds the unused time to the next sleep. After the last sleep there is none, so the statement failed if it needed another lock that was held.
 
 The rule is now that a granted statement is refused no lock before the counted time has passed:
 
@@ -25,4 +25,4 @@ The first version had a second thread-local structure of 16 bytes. Each forked g
 
 ## Cost
 
-`SQLITE_BUSY` can come 1 ms late, and a `COMMIT` that follows such a `BEGIN IMMEDIATE` within 100 ms can wait that unused time longer. A saturated pool was [no slower](cost-of-the-0.3.1-fixes.md).
+`SQLITE_BUSY` can come 1 ms late, and a `COMMIT` that follows such a `BEGIN IMMEDIATE` within 100 ms can wait that unused time longer. A saturated pool was [no slower](../cost-of-the-0.3.1-fixes.md).

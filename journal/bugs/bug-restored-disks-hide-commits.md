@@ -4,7 +4,7 @@ Found by a model that reproduced the documented limits. **Part of it is open.**
 
 ## How it showed
 
-After two or three holders of a commit were restored from snapshots, an open succeeded without that commit, and the status was `healthy`. A disk is [known to be old](old-disks.md) only if something remembers a later position.
+After two or three holders of a commit were restored from snapshots, an open succeeded without that commit, and the status was `healthy`. A disk is [known to be old](../old-disks.md) only if something remembers a later position.
 
 ## Fixed
 

@@ -18,7 +18,7 @@ A start continues only where other evidence shows that the unreadable bytes hold
 | `identity.json` | The marker directory names this node and cluster | The file is written again |
 
 A batch is written only when the previous one is durable, so a bad page can hide entries only if all batches between it and the apparent end are corrupt, and no later one exists.
-That is the [known limit](log-recovery.md#limits) of a corrupt last batch, which the watermark and the merge cover.
+That is the [known limit](../log-recovery.md#limits) of a corrupt last batch, which the watermark and the merge cover.
 
 A manifest is now read only as far as its header claims, because no write would replace a bad sector in a page that a larger manifest has left.
 The files `map`, `witness` and `watermark` were already optional.

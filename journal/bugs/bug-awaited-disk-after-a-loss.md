@@ -36,7 +36,7 @@ No format or message has changed.
 
 ## What remains
 
-Nothing since release 0.3.0, whose [recovery](recovery.md) and [history positions](history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
+Nothing since release 0.3.0, whose [recovery](../recovery.md) and [history positions](../history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
 
 A node that is down at the loss and then starts on an old directory gives up its current disk, even if that has the only copy of some data.
 An earlier boot without the volume leaves such a directory under the mount point. It is not empty, so it gets no file `replacement`, records the loss and answers the search.

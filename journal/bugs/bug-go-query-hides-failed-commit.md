@@ -12,7 +12,7 @@ and the `Close` of `Row.Scan` then returns nil. A program that defers `rows.Clos
 
 Outside a transaction, a query runs a write to its end and buffers the rows (`rows.go`), directly and as a prepared statement. `Exec` already resets its statement and reports the result.
 
-mattn/go-sqlite3 does not expose the statement of a query, so the driver first read that field by reflection. It [no longer does](driver-without-reflection.md).
+mattn/go-sqlite3 does not expose the statement of a query, so the driver first read that field by reflection. It [no longer does](../driver-without-reflection.md).
 Preparing every query was rejected, because it loses the statement cache and queries with several statements. Reading one row ahead would have left writes with several rows.
 
 The first version returned the context's error if it ended during the commit, although the write was stored: in 5,436 calls of a model that tested it, against 85 before.

@@ -26,7 +26,7 @@ A mutation in *italics* was applied once, and is not part of `TestMutations`.
 | `TestReaderProceedsBesideContinuousCheckpoints` | Three transactions, read while the owner commits. It still passed without the start at a checkpoint, after 0.64 to 6.8 s of retries, so a start may now take 14 round trips. It takes 7 or 8 | The start at a checkpoint |
 | Broken logs (`requireDamageUntilDelete`) | The damage count is read once, and the delete is a plain one unless the database has a snapshot | *A plain delete of a broken log* |
 | The watermark's position | One mutation had removed two rules. A node that is behind its watermark also calls its disk old, so `TestRuleWatermarkBeyondTheDiskProvesNothing` calls the function directly | Each of the two rules |
-| The nodes' epoch floor after a loss | The client's own rule hid it, and its mutation had moved to a function that both use. The [recovery](recovery.md) has since replaced that test by `TestRuleEpochAfterALossExceedsThoseOfTheShards` | That floor |
+| The nodes' epoch floor after a loss | The client's own rule hid it, and its mutation had moved to a function that both use. The [recovery](../recovery.md) has since replaced that test by `TestRuleEpochAfterALossExceedsThoseOfTheShards` | That floor |
 | The nodes' checks before a registration | The simulated transport refuses an unregistered process's replies, as the real one does. Five of eleven seeds now run without that, and `TestRuleUnregisteredProcessRefusesByItself` is new | Each of two checks |
 | The same checks in scenarios | A scenario in which the transport has refused a reply runs again without that refusal, unless a node has had two processes | *The nodes' check of their vote*, which four tests noticed only in the second run |
 | `db check` of a broken log | It runs before the failed opens too, which create a missing lock object | *The names without a lock object* |

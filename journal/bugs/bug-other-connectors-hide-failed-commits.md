@@ -43,7 +43,7 @@ Ruby evaluated those wrappers in the binding of the caller of `load_extension`. 
 ## Failed attempts
 
 At a later write, an abandoned iterator looks like that of a running loop, and SQLite can commit both writes only together. The write can return without its commit, or fail, which breaks every such loop, or commit the iterator's write, which splits the loop's transaction.
-Python and Go [accept that split](../docs/sqlite.md#errors). I built it for `node:sqlite` as a wrapper of `prepare()` and `iterate()`. Outside a transaction, the first `next()` asked `PRAGMA picket_is_writing`, and buffered the rows of a write.
+Python and Go [accept that split](../../docs/sqlite.md#errors). I built it for `node:sqlite` as a wrapper of `prepare()` and `iterate()`. Outside a transaction, the first `next()` asked `PRAGMA picket_is_writing`, and buffered the rows of a write.
 
 The test program moved 100 rows with `DELETE ... RETURNING` and one `INSERT` for each, and was killed after the tenth. Another abandoned a generator that delegated to the iterator, inserted a row, and was killed. Node.js was 22.22.
 

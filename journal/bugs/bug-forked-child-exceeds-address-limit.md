@@ -5,7 +5,7 @@ Both fail at 3,072 MiB and work at 3,400 MiB. Both work at 2 GiB if the parent h
 
 ## Cause
 
-The child starts [a second Go runtime](fork.md), and inherits the reservations of the first.
+The child starts [a second Go runtime](../fork.md), and inherits the reservations of the first.
 
 ## Fix
 

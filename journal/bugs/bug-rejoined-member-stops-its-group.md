@@ -8,11 +8,11 @@ A draining node left its group, two other members failed, and the planner added 
 
 ## Cause
 
-A new member counts its own copy only if it has all that it has acknowledged in [its slot](member-changes.md). The only evidence for that was the running process's own catch-up.
+A new member counts its own copy only if it has all that it has acknowledged in [its slot](../member-changes.md). The only evidence for that was the running process's own catch-up.
 
 ## Fix
 
-The [watermark](watermark.md) proves the same for a disk. The generation of the last catch-up on a proven disk now counts as that of the running process.
+The [watermark](../watermark.md) proves the same for a disk. The generation of the last catch-up on a proven disk now counts as that of the running process.
 
 Recording each first vote in the map was not built. It would also cover a power loss of a member that has never voted, but each new member would need the monitors before its first vote.
 

@@ -32,7 +32,7 @@ A revoked commit leaves a higher change counter in the index, because the checks
 
 With a local super-journal SQLite ignores the errors of the second phase, so a deferred commit could be lost after a success. A WAL commit is then stored at its frame, and `SQLITE_NOMEM`
 keeps its unknown outcome. That needs a local main database, and write locks on two other databases in a rollback mode.
-A C program that failed each allocation after the commit frame of 9.5 MB got `SQLITE_NOMEM`, and its row was stored. [The manual](../docs/sqlite.md#errors) has always excepted this case, so it is no known issue.
+A C program that failed each allocation after the commit frame of 9.5 MB got `SQLITE_NOMEM`, and its row was stored. [The manual](../../docs/sqlite.md#errors) has always excepted this case, so it is no known issue.
 A failure of the local disk in a later phase gives `SQLITE_IOERR`, whose outcome is unknown anyway. The commit then stays, and SQLite discards its cache.
 
 A `SQLITE_DEBUG` build [stores a WAL commit at its frame](bug-debug-build-aborts.md) beside Picket's super-journal too.

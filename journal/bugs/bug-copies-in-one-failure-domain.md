@@ -21,7 +21,7 @@ A hint was then dropped while one replica lacked its batch, under the status `re
 
 ## Fix
 
-`placement.CopyRule` is the only predicate; [the design](../docs/design/placement.md#enough-copies) has its table. A writer sends its first three copies to members that satisfy it, so a commit still takes one round trip.
+`placement.CopyRule` is the only predicate; [the design](../../docs/design/placement.md#enough-copies) has its table. A writer sends its first three copies to members that satisfy it, so a commit still takes one round trip.
 A group of three gains its fourth member without the limit on moves. With two zones left, the planner keeps a replica in each.
 
 | Attempt | Why it was dropped |

@@ -12,7 +12,7 @@ Three of five disks were abandoned while a fourth node was down. That node then 
 
 ## What remains
 
-Nothing since release 0.3.0, whose [recovery](recovery.md) and [history positions](history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
+Nothing since release 0.3.0, whose [recovery](../recovery.md) and [history positions](../history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
 
 No fix was tried. One command that names all four nodes ends the wait.
 

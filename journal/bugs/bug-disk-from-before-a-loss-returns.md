@@ -75,7 +75,7 @@ The monitors now number a new loss above every reported range. The row of each n
 
 ## What remains
 
-Nothing since release 0.3.0, whose [recovery](recovery.md) and [history positions](history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
+Nothing since release 0.3.0, whose [recovery](../recovery.md) and [history positions](../history-positions.md) replaced this mechanism. The rest of this section describes release 0.2.1.
 
 The author of the fix saw two more cases in the code, and the simulation shows both. In each, an owner that reads from the returned node gets a block of the lost history.
 

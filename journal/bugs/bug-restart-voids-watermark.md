@@ -12,7 +12,7 @@ With two nodes of five down, a third stopped voting although its disk was intact
 
 ## Cause
 
-The monitors registered any boot ID other than the current one. A [watermark](watermark.md) must be that of the previous registration, and a process wrote one only when it learned of its own, and only once.
+The monitors registered any boot ID other than the current one. A [watermark](../watermark.md) must be that of the previous registration, and a process wrote one only when it learned of its own, and only once.
 
 ## Fix
 

@@ -4,7 +4,7 @@ Found by a model that reproduced the documented limits. **This is open.** No dat
 
 ## A power loss beside two stopped members
 
-D and E are down, and C restarts without a [watermark](watermark.md). Take two histories. In the first, C has only lost power. In the second, C, D and E have acknowledged one more commit,
+D and E are down, and C restarts without a [watermark](../watermark.md). Take two histories. In the first, C has only lost power. In the second, C, D and E have acknowledged one more commit,
 all three have stopped before any other message, and C boots from a snapshot taken just before that commit. A, B, C and the monitors are in the same state in both.
 Voting in the first means losing the commit in the second, with one restored disk. So no rule keeps both the takeover limit and the promise about an old disk. Picket keeps the data.
 

@@ -30,7 +30,7 @@ And an `abandon` ignored the node that was swapped out before a removed successo
 ## What remained
 
 Three outages, which lost no commit: a host that stayed down during a change between four and five members, a member that died while a group shrank to three,
-and the loss of a host while a group removed an unfinished successor. [One rule](member-changes.md) has ended them, and replaced the special cases above.
+and the loss of a host while a group removed an unfinished successor. [One rule](../member-changes.md) has ended them, and replaced the special cases above.
 
 ## Cost
 
