@@ -9,8 +9,8 @@ import (
 	"github.com/pumice-fleetworks/picket/test/harness"
 )
 
-// previousReleaseCommit is that of release 0.3.0.
-const previousReleaseCommit = "35f76b0ea1c7681f9cac98da8f475a8787ef0039"
+// previousReleaseCommit is that of release 0.3.1.
+const previousReleaseCommit = "bec7f3cd0d45eb6d27589bffb7316b91fb2df9ac"
 
 // buildPreviousRelease returns a directory with picket and libpicket.so.
 func buildPreviousRelease(t *testing.T) string {

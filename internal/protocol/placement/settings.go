@@ -10,14 +10,19 @@ import (
 const (
 	// HistoryVersion is the cluster version of release 0.3.0. From it on, each leader starts a timeline.
 	HistoryVersion = 3
+	// OwnershipVersion is the cluster version of release 0.4.0. From it on, every server knows that release's messages and lock objects.
+	OwnershipVersion = 4
 	// LatestClusterVersion is the highest one that this release knows. The leading monitor raises a lower one to it once every server does.
-	LatestClusterVersion = HistoryVersion
+	LatestClusterVersion = OwnershipVersion
 	// PreviousClusterVersion is known to every server that can connect to this release.
 	PreviousClusterVersion = 2
 )
 
 // HasTimelines reports whether the cluster has reached HistoryVersion.
 func (m *Map) HasTimelines() bool { return m.Settings.ClusterVersion >= HistoryVersion }
+
+// HasOwnershipVersion reports whether the cluster has reached OwnershipVersion.
+func (m *Map) HasOwnershipVersion() bool { return m.Settings.ClusterVersion >= OwnershipVersion }
 
 // ErrUnknownClusterVersion reports a map that a later release has written.
 var ErrUnknownClusterVersion = errors.New("unknown cluster version")

@@ -13,7 +13,7 @@ type ProtocolVersion uint8
 // The versions that this release supports. A release keeps the newest one of its predecessor, so that an upgrade can roll.
 const (
 	MinProtocolVersion ProtocolVersion = 3
-	MaxProtocolVersion ProtocolVersion = ProtocolVersion(version5)
+	MaxProtocolVersion ProtocolVersion = ProtocolVersion(version6)
 )
 
 // version4 is the argument of codec.Codec.HasVersion for the fields that a peer of release 0.2.1 neither sends nor receives.
@@ -21,6 +21,9 @@ const version4 codec.Version = 4
 
 // version5 is the same for a peer of release 0.3.0. Such a peer closes a connection on which it receives an unknown message type.
 const version5 codec.Version = 5
+
+// version6 is the same for a peer of release 0.3.1.
+const version6 codec.Version = 6
 
 // HasHistories reports whether a connection of version v carries announcements of the cluster's history.
 func (v ProtocolVersion) HasHistories() bool { return v >= ProtocolVersion(version4) }
