@@ -108,6 +108,9 @@ func (a *appMachine) queueLoads(phaseIndex int, databases []*bench.HostDatabase)
 
 func (a *appMachine) startPhase(ctx context.Context, index int) {
 	if a.requireHost(ctx, index) {
+		if a.plan.Phases[index].Load.WarmsCache {
+			a.host.QueueCacheWarming()
+		}
 		a.queueLoads(index, a.host.ListDatabases())
 	}
 }
@@ -211,7 +214,11 @@ func (a *appMachine) addSamples(host *bench.Host, getSeries func(databaseIndex i
 	a.updateRecord(func(record *machineRecord) {
 		// It fails only if the process has exited, which requireHost reports.
 		usage, _ = host.CollectSamples(func(database *bench.HostDatabase, sample bench.Sample) {
-			record.addSample(getSeries(database.Index), sample)
+			if database.Job != "" {
+				record.addSample(seriesJob, sample)
+			} else {
+				record.addSample(getSeries(database.Index), sample)
+			}
 		})
 	})
 	return usage

@@ -25,7 +25,7 @@ func (a *appMachine) setUp(ctx context.Context) {
 		}
 	}
 	a.reportProblem("set the memory budget", a.cluster.setMemoryBudget(budgetMiB))
-	a.reportProblem("set the disk cache", a.cluster.setDiskCache(a.flags.cacheSizeMiB))
+	a.reportProblem("set the disk cache", a.cluster.setDiskCache(a.flags.cacheSizeMiB, a.flags.isCachePersistent))
 	if host := a.startHost(ctx); host != nil {
 		a.reportProblem("fill the databases", a.fillDatabases(ctx, host))
 		host.SendSignal(os.Kill)

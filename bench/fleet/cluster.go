@@ -86,12 +86,17 @@ func (c *cluster) setMemoryBudget(sizeMiB int) error {
 	return setConfigField(c.getClientConfigPath(), "memory_budget_mib", sizeMiB)
 }
 
-// setDiskCache does nothing for 0.
-func (c *cluster) setDiskCache(sizeMiB int) error {
+// setDiskCache does nothing for a size of 0.
+func (c *cluster) setDiskCache(sizeMiB int, isPersistent bool) error {
 	if sizeMiB == 0 {
-		return nil
+		return bench.CheckFlags([]bench.FlagCheck{{Flag: "cache-size-mib", Value: 0, IsValid: !isPersistent, Expected: "a size with --persistent-cache"}})
 	}
 	path := c.getClientConfigPath()
+	if isPersistent {
+		if err := setConfigField(path, "persistent_cache", true); err != nil {
+			return err
+		}
+	}
 	return errors.Join(setConfigField(path, "cache_directory", "client-cache"), setConfigField(path, "cache_size_mib", sizeMiB))
 }
 

@@ -20,6 +20,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Measure a load on a new cluster on this machine, and verify every database",
 		Long:  "Measure a load on a new cluster in $TMPDIR or /var/tmp, and verify every database.\n\n" + describeShapes(),
 		Example: `  fleet run server --fault pause
+  fleet run customer --round-trip 2ms --cache-size-mib 1024 --warm-cache
   fleet run large --rate 50 --fault kill --fault restart
   fleet run slice --phase '' --phase '--rate 50' --phase '--rate 50 --journal-mode wal' --json slice.json
   fleet run slice --driver --rate 50 --process-skew 0.5 --bin ../previous/bin -- --nodes 6`,
@@ -32,10 +33,14 @@ func newRunCommand() *cobra.Command {
 	faults := command.Flags().StringArray("fault", nil, "repeat the last phase while its busiest node has this `fault`: pause, kill, restart, wipe (restart it empty), "+
 		"or the directory of a cgroup to move it to; each further --fault adds a phase for the same node")
 	nodeCgroup := command.Flags().String("node-cgroup", "", "move all nodes to the cgroup with this `directory`, to limit their page cache")
+	command.Flags().DurationVar(&flags.RoundTrip, "round-trip", 0, "add this `delay` to each round trip between a client and a node")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		phases, err := flags.listPhases(arguments[0])
 		if err != nil {
 			return err
+		}
+		if flags.RoundTrip < 0 || flags.RoundTrip > maxRoundTrip {
+			return fmt.Errorf("--round-trip is %v, expected 0s to %v", flags.RoundTrip, maxRoundTrip)
 		}
 		for _, fault := range *faults {
 			if _, err := os.Stat(getProcessListPath(fault)); err != nil && !slices.Contains(localFaults, fault) {
@@ -44,7 +49,7 @@ func newRunCommand() *cobra.Command {
 			phases = append(phases, phases[len(phases)-1])
 			phases[len(phases)-1].Fault = fault
 		}
-		return flags.build.runWithLocalCluster(command.Context(), arguments[1:], func(c *cluster) error {
+		return flags.build.runWithLocalCluster(command.Context(), listClusterFlags(arguments), func(c *cluster) error {
 			return flags.nodeMemory.runWithLimits(command.Context(), flags.build, c, func() error {
 				measurements, err := measureLocalCluster(command.Context(), c, flags, phases, *nodeCgroup)
 				return errors.Join(err, printReports(measurements))
@@ -68,6 +73,9 @@ func measureLocalCluster(ctx context.Context, c *cluster, flags *shapeFlags, pha
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := c.delayClientTraffic(ctx, nodeIndexes, flags.RoundTrip); err != nil {
+		return nil, err
+	}
 	if flags.usesAgent {
 		if err := flags.build.startAgent(ctx, c, runner); err != nil {
 			return nil, err

@@ -37,7 +37,7 @@ func newLoopbackCommand() *cobra.Command {
 				t.hosts = append(t.hosts, fmt.Sprint(prefix, len(t.hosts)+1))
 			}
 			t.monitors = t.hosts[:min(len(t.hosts), 3)]
-			if err := t.writeConfiguration(command.Context(), arguments[1:]); err != nil {
+			if err := t.writeConfiguration(command.Context(), listClusterFlags(arguments)); err != nil {
 				return err
 			}
 			p, hosts, err := loadPlan(flags, arguments[0], t.directory, time.Now().Add(*setUpDuration).Unix())

@@ -48,7 +48,7 @@ func (p *plan) getDatabaseOptions(databaseIndex int) bench.Options {
 	case kind == seriesLarge || databaseIndex == p.getTenantIndex():
 		options.RowCount = p.Mix.LargeRowCount
 	case kind == seriesWide:
-		options.RowCount, options.Workload = p.Mix.MediumRowCount, bench.WorkloadWide
+		options.RowCount, options.Workload, options.JobInterval = p.Mix.MediumRowCount, bench.WorkloadWide, 0
 	case p.Mix.MediumRowCount > 0 && databaseIndex/p.countProcesses()%mediumRankPeriod == wideRank:
 		options.RowCount = p.Mix.MediumRowCount
 	}

@@ -213,6 +213,7 @@ func (f *planFlags) validateLastPhase(p *plan) error {
 			(slices.Contains([]string{tenantImport, tenantVacuum, tenantScan}, e.Tenant) || tenantLoopScripts[e.Tenant] != "") && p.hasImport()},
 		// The verification allows one unknown commit for each owner, and a failed pool can leave several.
 		{Flag: "connections", Value: last.Load.ConnectionCount, Expected: "1 with --app-fault", IsValid: last.Load.ConnectionCount <= 1 || e.AppFault == ""},
+		{Flag: "job-interval", Value: last.Load.JobInterval, Expected: "0s with --app-fault", IsValid: last.Load.JobInterval == 0 || e.AppFault == ""},
 		{Flag: "reference", Value: true, Expected: "--reference-program, and no other event",
 			IsValid: !e.IsReference || f.referencePath != "" && e.NodeFault+e.AppFault+e.Tenant == ""},
 		{Flag: "medium-rows", Value: f.mix.MediumRowCount, Expected: fmt.Sprintf("at least %d with --wide-rate", bench.MinWideRowCount),

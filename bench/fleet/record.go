@@ -28,6 +28,8 @@ const (
 	// seriesSuperseded has those that end in a process after its fault. Their errors are expected.
 	seriesSuperseded
 	seriesReference
+	// seriesJob has the runs of the retention jobs and the reports.
+	seriesJob
 )
 
 // outcomes describes a set of transactions.

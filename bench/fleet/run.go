@@ -120,7 +120,7 @@ var (
 	// offeredSeries has the transactions that --rate offers.
 	offeredSeries = []series{seriesSmall, seriesLarge, seriesInherited, seriesReference}
 	// liveSeries has the transactions that must not fail.
-	liveSeries = []series{seriesSmall, seriesLarge, seriesWide, seriesInherited}
+	liveSeries = []series{seriesSmall, seriesLarge, seriesWide, seriesInherited, seriesJob}
 )
 
 func summarizeWindow(records []*machineRecord, w window, kinds ...series) (result summary) {
@@ -163,6 +163,7 @@ type load struct {
 	Large     summary `json:"large,omitzero"`
 	Inherited summary `json:"inherited,omitzero"`
 	Wide      summary `json:"wide,omitzero"`
+	Jobs      summary `json:"jobs,omitzero"`
 	// The busy percentages are means over the machines.
 	StorageBusyPercent float64 `json:"storage_busy_percent"`
 	AppBusyPercent     float64 `json:"app_busy_percent"`
@@ -173,7 +174,7 @@ func getBusyPercent(second secondRecord) int { return second.BusyPercent }
 func (r *run) summarizeLoad(w window) load {
 	return load{
 		Small: summarizeWindow(r.records, w, offeredSeries...), Large: summarizeWindow(r.records, w, seriesLarge),
-		Inherited: summarizeWindow(r.records, w, seriesInherited), Wide: summarizeWindow(r.records, w, seriesWide),
+		Inherited: summarizeWindow(r.records, w, seriesInherited), Wide: summarizeWindow(r.records, w, seriesWide), Jobs: summarizeWindow(r.records, w, seriesJob),
 		StorageBusyPercent: computeMean(r.selectRecords(r.isStorage), w, getBusyPercent), AppBusyPercent: computeMean(r.selectRecords(r.isApp), w, getBusyPercent),
 	}
 }

@@ -76,6 +76,22 @@ func TestHostVerifiesEachWorkload(t *testing.T) {
 	}
 }
 
+func TestCustomerShapeRunsItsJobsBehindTheDelay(t *testing.T) {
+	t.Parallel()
+	fleetPath := buildPrograms(t, harness.BuildExtension(t))
+	const flags = " --databases 1 --processes 1 --rows 500 --write-buffer-mib 0 --page-cache-percent 0 --warmup 0s --duration 2s --round-trip 20ms"
+	reports, err := collectReports(t, fleetPath, "run customer --job-interval 200ms --begin deferred"+flags)
+	require.NoError(t, err)
+	require.True(t, reports[0].IsVerified)
+	require.Positive(t, min(reports[0].CommitCount, reports[0].Jobs[bench.JobRetention].CommitCount, reports[0].Jobs[bench.JobReport].CommitCount))
+	require.GreaterOrEqual(t, reports[0].P50Milliseconds, 20.0)
+
+	reports, err = collectReports(t, fleetPath, "run customer --job-interval 0 --workload index --begin none --driver"+flags)
+	require.NoError(t, err)
+	require.True(t, reports[0].IsVerified && reports[0].CommitCount > 0)
+	require.GreaterOrEqual(t, reports[0].P50Milliseconds, 20.0)
+}
+
 func TestPoolSharesArrivalsAndVerifiesEachConnection(t *testing.T) {
 	t.Parallel()
 	fleetPath := buildPrograms(t, harness.BuildExtension(t))

@@ -53,6 +53,10 @@ static void hash_value(sqlite3_context *context, int argument_count, sqlite3_val
     sqlite3_result_int64(context, hash_bytes(text, sqlite3_value_bytes(arguments[0])));
 }
 
+static void register_hash_function(database *d) {
+    sqlite3_create_function(d->connection, "hash", 1, SQLITE_UTF8, NULL, hash_value, NULL, NULL);
+}
+
 static bool check_code(database *d, const char *operation, int code, int expected) {
     if (code != expected) {
         fprintf(stderr, "%s: %.60s returned %d, expected %d: %s\n", d->uri, operation, code,
@@ -87,7 +91,7 @@ static bool expect_text(database *d, const char *query, const char *expected) {
 
 static bool query_totals(database *d, totals *result) {
     sqlite3_stmt *statement;
-    sqlite3_create_function(d->connection, "hash", 1, SQLITE_UTF8, NULL, hash_value, NULL, NULL);
+    register_hash_function(d);
     bool has_row = query_row(d, d->totals_query, &statement);
     for (int column = 0; has_row && column < TOTAL_COUNT; column++) {
         result->values[column] = sqlite3_column_int64(statement, column);
@@ -159,6 +163,9 @@ static bool resolve_pool_commit(database *d) {
 // The first call notes what earlier owners have left. A later one finds the outcome of a commit
 // that has failed.
 static bool update_commit_count(database *d) {
+    if (d->is_job) {
+        return d->is_usable = true;
+    }
     sqlite3_stmt *statement;
     bool has_row = query_row(d, d->count_query, &statement);
     ledger *l = d->ledger;
@@ -221,6 +228,9 @@ bool fill_database(database *d, const task *t) {
 }
 
 static bool prepare_statements(database *d) {
+    if (d->is_job) {
+        register_hash_function(d);
+    }
     for (const char *text = d->transaction_script; text[0] != '\0';) {
         int code = d->statement_count == MAX_STATEMENT_COUNT
                        ? SQLITE_TOOBIG
@@ -233,13 +243,25 @@ static bool prepare_statements(database *d) {
     return true;
 }
 
-// A query must return one payload.
+static bool check_row(database *d, sqlite3_stmt *statement) {
+    if (!d->is_job) {
+        int size = sqlite3_column_bytes(statement, 0);
+        return check_code(d, "sqlite3_column_bytes", size, PAYLOAD_SIZE);
+    }
+    const char *result = (const char *)sqlite3_column_text(statement, 0);
+    bool is_ok = sqlite3_stricmp(result, "ok") == 0;
+    if (!is_ok) {
+        fprintf(stderr, "%s: a job returned '%s', expected 'ok'\n", d->uri, result);
+    }
+    return is_ok;
+}
+
+// A query must return one row.
 static bool execute_statement(database *d, sqlite3_stmt *statement) {
     const char *text = sqlite3_sql(statement);
     bool has_result =
         sqlite3_column_count(statement) == 0 ||
-        (check_code(d, text, sqlite3_step(statement), SQLITE_ROW) &&
-         check_code(d, "sqlite3_column_bytes", sqlite3_column_bytes(statement, 0), PAYLOAD_SIZE));
+        (check_code(d, text, sqlite3_step(statement), SQLITE_ROW) && check_row(d, statement));
     bool is_done = has_result && check_code(d, text, sqlite3_step(statement), SQLITE_DONE);
     sqlite3_reset(statement);
     return is_done;
@@ -253,7 +275,7 @@ bool run_transaction(database *d, const task *t) {
     }
     int64_t key = draw_key(d, t->key_weights);
     d->payload[0] = '\0'; // No stored row has it.
-    if (sqlite3_column_count(d->statements[0]) == 0) {
+    if (!d->is_job && sqlite3_column_count(d->statements[0]) == 0) {
         d->ledger->attempted.values[COMMIT_COUNT]++;
         d->ledger->attempted.values[KEY_SUM] += key;
     }

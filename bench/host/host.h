@@ -69,6 +69,7 @@ struct database {
         *totals_query, *count_query, *commit_query;
     int key_count;
     bool reopens;
+    bool is_job; // Its transactions leave the totals unchanged, and its queries return "ok".
     ledger *ledger;
     connection_pool *pool; // NULL for the only connection to a database.
 

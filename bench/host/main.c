@@ -1,6 +1,6 @@
 // Reads commands from standard input. A zero byte ends each field.
 //
-//   add SEED KEY_COUNT REOPENS URI CONNECTION_SCRIPT FILL_SCRIPT EVICTION_SCRIPT
+//   add SEED KEY_COUNT REOPENS IS_JOB URI CONNECTION_SCRIPT FILL_SCRIPT EVICTION_SCRIPT
 //       TRANSACTION_SCRIPT TOTALS_QUERY COUNT_QUERY COMMIT_QUERY
 //   pool CONNECTION_COUNT
 //   collect
@@ -98,6 +98,7 @@ static void add_database(void) {
     d->key_count = atoi(read_field());
     require_condition(d->key_count > 0, "expected a positive KEY_COUNT");
     d->reopens = read_boolean();
+    d->is_job = read_boolean();
     d->uri = read_text();
     d->connection_script = read_text();
     d->fill_script = read_text();

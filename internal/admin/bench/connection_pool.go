@@ -26,6 +26,11 @@ func (d *Database) configurePool() error {
 	if err := errors.Join(d.closePeers(), d.setJournalMode()); err != nil {
 		return err
 	}
+	if d.options.WarmsCache {
+		if _, err := d.connection.ExecContext(context.Background(), warmCacheScript); err != nil {
+			return err
+		}
+	}
 	for range d.options.ConnectionCount - 1 {
 		peer := &Database{
 			name: d.name, driverName: d.driverName, dataSourceName: d.dataSourceName,
@@ -93,6 +98,13 @@ func (h *Host) runPeerTasks(ctx context.Context, task Task) error {
 		}
 	}
 	return h.WaitForTasks(ctx)
+}
+
+// QueueCacheWarming fills the disk cache through the first connection to each database.
+func (h *Host) QueueCacheWarming() {
+	for _, pool := range h.listPools() {
+		pool[0].QueueTask(TaskExecute, warmCacheScript)
+	}
 }
 
 // QueueScans queues TaskScan for the first connection to each database.

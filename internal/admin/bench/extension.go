@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 )
@@ -21,11 +24,14 @@ func (o *Options) FormatURI(index int) string {
 	if o.UsesGroupCommit {
 		uri += "&group_commit=1"
 	}
+	if o.URIParameters != "" {
+		uri += "&" + o.URIParameters
+	}
 	return uri
 }
 
-// listDatabaseFields returns the fields of the host's command "add".
-func listDatabaseFields(options *Options, uri string, seed uint64) []any {
+// listDatabaseFields returns the fields of the host's command "add". job is "" for a connection that runs the workload.
+func listDatabaseFields(options *Options, uri string, seed uint64, job Job) []any {
 	transaction := []statementID{beginTransaction, insertEvent, updateAccount, commitTransaction}
 	switch options.Workload {
 	case WorkloadIndex:
@@ -37,15 +43,18 @@ func listDatabaseFields(options *Options, uri string, seed uint64) []any {
 	default:
 	}
 	var statements []string
-	for _, id := range transaction {
+	for _, id := range slices.DeleteFunc(transaction, options.isOmitted) {
 		statements = append(statements, options.listStatements()[id])
+	}
+	if job != "" {
+		statements = []string{options.formatJobScript(job)}
 	}
 	keyCount := options.RowCount
 	if options.Workload == WorkloadWide {
 		keyCount = options.getWideStride()
 	}
 	return []any{
-		seed, keyCount, options.Workload == WorkloadReopen, uri, options.formatConnectionScript(), strings.Join(options.listPreloadScripts(), ";"),
+		seed, keyCount, options.Workload == WorkloadReopen, job != "", uri, options.formatConnectionScript(), strings.Join(options.listPreloadScripts(), ";"),
 		options.formatEvictionScript(), strings.Join(statements, ";"), formatTotalsQuery(options), formatCountQuery(options), formatCommitQuery(options),
 	}
 }
@@ -75,8 +84,12 @@ func formatTotalsQuery(options *Options) string {
 		return fmt.Sprintf(`SELECT sum(increments * (id < %[2]d)), sum(increments * id * (id < %[2]d)), 0,
 			sum(hash(payload) + increments * hash(id %% %[2]d) * (1 - %[3]d * (id < %[2]d))) FROM %[1]s`, accounts, options.getWideStride(), wideUpdateCount)
 	}
-	return fmt.Sprintf(`SELECT count(*), sum(account_id), sum(hash(payload)),
-		(SELECT sum(hash(payload) + increments * hash(id)) FROM %s) - %t * ifnull(sum(hash(account_id)), 0) FROM event`, accounts, options.Workload != WorkloadIndex)
+	events := "SELECT 1 AS row_count, account_id AS key, hash(payload) AS payload_hash, hash(account_id) AS key_hash FROM event"
+	if options.Workload == WorkloadCustomer {
+		events += " UNION ALL SELECT row_count, key_sum, payload_hash_sum, key_hash_sum FROM expired"
+	}
+	return fmt.Sprintf(`SELECT sum(row_count), sum(key), sum(payload_hash),
+		(SELECT sum(hash(payload) + increments * hash(id)) FROM %s) - %t * ifnull(sum(key_hash), 0) FROM (%s)`, accounts, options.Workload != WorkloadIndex, events)
 }
 
 // hostWorker runs the steps of a Runner in a Host.
@@ -94,6 +107,9 @@ func (w hostWorker) runStep(ctx context.Context, request *workerRequest, respons
 			return err
 		}
 		w.QueueTasks(TaskSetJournalMode, options.JournalMode)
+		if options.WarmsCache {
+			w.QueueCacheWarming()
+		}
 		return cmp.Or(w.WaitForTasks(ctx), w.runPeerTasks(ctx, TaskOpen))
 	case stepGenerateLoad:
 		return w.generateLoad(ctx, request, &response.ProcessResult)
@@ -124,13 +140,17 @@ func (w hostWorker) generateLoad(ctx context.Context, request *workerRequest, re
 		database.QueueLoad(options, request.StartTime, rates[database.Index])
 	}
 	latencies, measurementStart := Timeline{IntervalLength: options.TimelineInterval}, request.StartTime.Add(options.Warmup)
+	jobLatencies := map[Job]*Timeline{}
+	for _, job := range options.ListJobs() {
+		jobLatencies[job] = &Timeline{}
+	}
 	collectSamplesAt := func(offset time.Duration) (HostUsage, error) {
 		if err := clock.Sleep(ctx, time.Until(measurementStart.Add(offset))); err != nil {
 			return HostUsage{}, err
 		}
-		return w.CollectSamples(func(_ *HostDatabase, sample Sample) {
+		return w.CollectSamples(func(database *HostDatabase, sample Sample) {
 			if !sample.IsFailure() {
-				latencies.RecordLatency(time.Unix(0, sample.EndTime).Sub(measurementStart), sample.Latency)
+				cmp.Or(jobLatencies[database.Job], &latencies).RecordLatency(time.Unix(0, sample.EndTime).Sub(measurementStart), sample.Latency)
 			}
 		})
 	}
@@ -139,6 +159,10 @@ func (w hostWorker) generateLoad(ctx context.Context, request *workerRequest, re
 	waitErr := w.WaitForTasks(ctx)
 	_, err := collectSamplesAt(options.Duration)
 	result.Intervals, result.CPUTime, result.ContextSwitchCount = latencies.ExportIntervals(), final.CPUTime-initial.CPUTime, final.ContextSwitchCount-initial.ContextSwitchCount
+	result.JobIntervals = map[Job][]*hdrhistogram.Snapshot{}
+	for job, own := range jobLatencies {
+		result.JobIntervals[job] = own.ExportIntervals()
+	}
 	for _, pool := range w.listPools() {
 		if pool.mergeLedgers().ErrorCount > 0 {
 			result.FailedCount++

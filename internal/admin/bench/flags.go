@@ -13,12 +13,13 @@ import (
 
 // WorkloadHelp describes the values of --workload.
 const WorkloadHelp = `Workloads:
-  small   insert one indexed 200-byte row and update one row
-  reopen  the same, on a new connection each time
-  index   insert one row with a random 36-character primary key and two secondary indexes
-  wide    update 300 rows on 300 pages
-  read    select one row with an empty SQLite page cache
-  cold    select one row with an empty SQLite page cache and an empty block cache`
+  small     insert one indexed 200-byte row and update one row
+  reopen    the same, on a new connection each time
+  index     insert one row with a random 36-character primary key and two secondary indexes
+  customer  insert one row into a full table with two random indexes, and update one row
+  wide      update 300 rows on 300 pages
+  read      select one row with an empty SQLite page cache
+  cold      select one row with an empty SQLite page cache and an empty block cache`
 
 // Flags are the command-line flags that describe a run.
 type Flags struct {
@@ -38,6 +39,8 @@ func AddFlags(flagSet *pflag.FlagSet) *Flags {
 	flagSet.IntVar(&f.ProcessCount, "processes", 0, "number of client processes (default one for 16 databases, at most one per core)")
 	flagSet.IntVar(&f.RowCount, "rows", 10000, "rows of about 200 bytes that each database starts with")
 	flagSet.IntVar(&f.CacheKiB, "cache-kib", 0, "SQLite's page cache for each connection (default SQLite's)")
+	flagSet.StringVar(&f.Begin, "begin", beginImmediate, "start each transaction as immediate or deferred; none is autocommit, for the workloads index and wide")
+	flagSet.StringVar(&f.URIParameters, "uri-parameters", "", "further `parameters` of each database's URI, separated by &")
 	addPhaseFlags(flagSet, &f.Options)
 	flagSet.StringArrayVar(&f.PhaseTexts, "phase", nil, "run and report a phase with these load `flags`; repeat it for consecutive phases")
 	flagSet.Uint64Var(&f.Seed, "seed", 0, "seed of the keys, payloads and arrivals (default random)")
@@ -56,6 +59,7 @@ func addPhaseFlags(flags *pflag.FlagSet, options *Options) {
 	flags.Float64Var(&options.ProcessSkew, "process-skew", options.ProcessSkew, "Zipf `exponent` of the processes' rates (default equal rates)")
 	flags.IntVar(&options.BurstSize, "burst", options.BurstSize, "transactions of a database that arrive together, at the same mean rate")
 	flags.Float64Var(&options.DeleteFraction, "delete-fraction", options.DeleteFraction, "fraction of the small transactions that also delete the oldest inserted row")
+	flags.BoolVar(&options.WarmsCache, "warm-cache", options.WarmsCache, "fill the disk cache before the warmup")
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured load before the measurement")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "length of the measurement")
 }

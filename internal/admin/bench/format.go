@@ -27,6 +27,10 @@ func (r *Report) FormatText() string {
 	if r.ProcessCount > 1 {
 		addLine("Worst process", "%s (process %d)", r.WorstProcess.describeLatency(), r.WorstProcess.Index)
 	}
+	for _, job := range r.ListJobs() {
+		summary := r.Jobs[job]
+		addLine("Job "+string(job), "%s (%d runs)", summary.describeLatency(), summary.CommitCount)
+	}
 	addLine("Storage CPU", "%.1f µs per commit, %.0f commits/s per core (%d of %d nodes sampled)",
 		r.StorageCPUMicroseconds, r.CommitsPerStorageCore, r.SampledNodeCount, r.NodeCount)
 	addLine("Client CPU", "%.1f µs and %.2f context switches per commit", r.ClientCPUMicroseconds, r.ClientContextSwitchCount)
@@ -76,6 +80,15 @@ func (o *Options) describeLoad() string {
 	}
 	if o.UsesGroupCommit {
 		parts = append(parts, "group commit")
+	}
+	if o.Begin == beginDeferred || o.Begin == beginNone {
+		parts = append(parts, "begin "+o.Begin)
+	}
+	if o.URIParameters != "" {
+		parts = append(parts, o.URIParameters)
+	}
+	if o.RoundTrip > 0 {
+		parts = append(parts, fmt.Sprintf("%v added to each round trip", o.RoundTrip))
 	}
 	if o.DatabaseSkew > 0 || o.ProcessSkew > 0 {
 		parts = append(parts, fmt.Sprintf("database skew %g, process skew %g", o.DatabaseSkew, o.ProcessSkew))

@@ -55,7 +55,9 @@ type Host struct {
 // HostDatabase is one thread of a Host. It runs its tasks in order.
 type HostDatabase struct {
 	// Index is the argument of AddDatabase.
-	Index       int
+	Index int
+	// Job is "" for a connection that runs the workload.
+	Job         Job
 	host        *Host
 	threadIndex int
 	// connectionIndex counts the threads of one database, which are consecutive.
@@ -134,24 +136,27 @@ func (h *Host) sendCommandLocked(name string, fields ...any) {
 	_, _ = h.input.Write(message) // It fails only after the process has exited, which CheckRunning reports.
 }
 
-// AddDatabase starts a thread with the workload of options for each connection to the database at uri, and returns the first.
+// AddDatabase starts a thread for each connection and each job of the database at uri, and returns the first.
 func (h *Host) AddDatabase(options *Options, uri string, index int) *HostDatabase {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	first := h.addConnectionLocked(options, uri, index, 0)
+	first := h.addConnectionLocked(options, uri, index, 0, "")
 	if options.hasPools() {
 		for connectionIndex := 1; connectionIndex < options.ConnectionCount; connectionIndex++ {
-			h.addConnectionLocked(options, uri, index, connectionIndex)
+			h.addConnectionLocked(options, uri, index, connectionIndex, "")
 		}
 		h.sendCommandLocked("pool", options.ConnectionCount)
+	}
+	for jobIndex, job := range options.ListJobs() {
+		h.addConnectionLocked(options, uri, index, max(options.ConnectionCount, 1)+jobIndex, job)
 	}
 	return first
 }
 
-func (h *Host) addConnectionLocked(options *Options, uri string, index, connectionIndex int) *HostDatabase {
-	database := &HostDatabase{Index: index, host: h, threadIndex: len(h.databases), connectionIndex: connectionIndex, workload: options.Workload}
+func (h *Host) addConnectionLocked(options *Options, uri string, index, connectionIndex int, job Job) *HostDatabase {
+	database := &HostDatabase{Index: index, Job: job, host: h, threadIndex: len(h.databases), connectionIndex: connectionIndex, workload: options.Workload}
 	h.databases = append(h.databases, database)
-	h.sendCommandLocked("add", listDatabaseFields(options, uri, options.Seed<<24+uint64(index+connectionIndex*options.DatabaseCount))...)
+	h.sendCommandLocked("add", listDatabaseFields(options, uri, options.Seed<<24+uint64(index+connectionIndex*options.DatabaseCount), job)...)
 	return database
 }
 
@@ -217,7 +222,11 @@ func (d *HostDatabase) QueueLoad(phase *Options, startTime time.Time, rate float
 	if d.workload == WorkloadWide {
 		keySkew = 0
 	}
-	d.QueueTask(taskLoad, startTime.UnixNano(), measurementStart.UnixNano(), measurementStart.Add(phase.Duration).UnixNano(), rate, phase.IsPoisson, keySkew)
+	isPoisson := phase.IsPoisson
+	if d.Job != "" {
+		rate, isPoisson = 1/phase.JobInterval.Seconds(), false
+	}
+	d.QueueTask(taskLoad, startTime.UnixNano(), measurementStart.UnixNano(), measurementStart.Add(phase.Duration).UnixNano(), rate, isPoisson, keySkew)
 }
 
 // WaitForTasks returns when the tasks that were queued before the call have ended.

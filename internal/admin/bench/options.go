@@ -20,6 +20,8 @@ const (
 	WorkloadReopen Workload = "reopen"
 	// WorkloadIndex inserts one row with a random 36-character primary key and two secondary indexes.
 	WorkloadIndex Workload = "index"
+	// WorkloadCustomer is WorkloadSmall on a full table of events with two random indexes, so it reads three random pages.
+	WorkloadCustomer Workload = "customer"
 	// WorkloadWide updates 300 rows that are spread evenly over the database.
 	WorkloadWide Workload = "wide"
 	// WorkloadRead selects one row with an empty SQLite page cache.
@@ -28,7 +30,15 @@ const (
 	WorkloadCold Workload = "cold"
 )
 
-const workloadNames = "small, reopen, index, wide, read or cold"
+const workloadNames = "small, reopen, index, customer, wide, read or cold"
+
+// The values of Options.Begin.
+const (
+	beginImmediate = "immediate"
+	beginDeferred  = "deferred"
+	// beginNone runs the only statement of a transaction in autocommit mode.
+	beginNone = "none"
+)
 
 // IsReadOnly reports whether the workload only selects.
 func (w Workload) IsReadOnly() bool { return w == WorkloadRead || w == WorkloadCold }
@@ -45,6 +55,16 @@ type Options struct {
 	// ConnectionCount is the size of each database's connection pool, or 0 for one connection.
 	ConnectionCount int  `json:"connections,omitempty"`
 	UsesGroupCommit bool `json:"group_commit,omitempty"`
+	// Begin says how a transaction starts. "" stands for beginImmediate.
+	Begin string `json:"begin,omitempty"`
+	// URIParameters end each database's URI, as in "run_ahead=0".
+	URIParameters string `json:"uri_parameters,omitempty"`
+	// WarmsCache runs PRAGMA picket_warm_cache before each phase.
+	WarmsCache bool `json:"warm_cache,omitempty"`
+	// JobInterval is the period of each Job in each database, or 0 for no jobs.
+	JobInterval time.Duration `json:"job_interval_ns,omitempty"`
+	// RoundTrip is the delay that the caller has added between the clients and the nodes.
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// RowCount is the number of rows that each database starts with.
 	RowCount    int    `json:"rows"`
 	JournalMode string `json:"journal_mode"`
@@ -88,10 +108,14 @@ func (o *Options) GetDatabaseName(index int) string { return fmt.Sprintf("%s-%d"
 func (o *Options) Validate() error {
 	isWithin := func(value, maximum float64) bool { return value >= 0 && value <= maximum }
 	return CheckFlags([]FlagCheck{
-		{"workload", o.Workload, slices.Contains([]Workload{WorkloadSmall, WorkloadReopen, WorkloadIndex, WorkloadWide, WorkloadRead, WorkloadCold}, o.Workload), workloadNames},
+		{"workload", o.Workload, slices.Contains([]Workload{WorkloadSmall, WorkloadReopen, WorkloadIndex, WorkloadCustomer, WorkloadWide, WorkloadRead, WorkloadCold}, o.Workload), workloadNames},
 		{"databases", o.DatabaseCount, o.DatabaseCount >= 1, "at least 1"},
 		{"processes", o.ProcessCount, o.ProcessCount >= 1 && o.ProcessCount <= o.DatabaseCount, "1 to --databases"},
 		{"connections", o.ConnectionCount, o.ConnectionCount >= 0 && o.ConnectionCount <= maxConnectionCount, fmt.Sprintf("1 to %d", maxConnectionCount)},
+		{"begin", o.Begin, slices.Contains([]string{"", beginImmediate, beginDeferred, beginNone}, o.Begin), "immediate, deferred or none"},
+		{"begin", o.Begin, o.Begin != beginNone || o.Workload == WorkloadIndex || o.Workload == WorkloadWide, "immediate or deferred unless --workload is index or wide"},
+		{"job-interval", o.JobInterval, o.JobInterval >= 0, "at least 0s"},
+		{"job-interval", o.JobInterval, o.JobInterval == 0 || o.Workload == WorkloadCustomer && o.ExtensionPath != "", "0s except for --workload customer with the extension"},
 		{"rows", o.RowCount, o.RowCount >= 1 && o.RowCount <= 1e9, "1 to 1000000000"},
 		{"rows", o.RowCount, o.Workload != WorkloadWide || o.RowCount >= MinWideRowCount, fmt.Sprintf("at least %d for workload wide", MinWideRowCount)},
 		{"rate", o.Rate, isWithin(o.Rate, 1e6), "0 to 1000000"},
@@ -107,7 +131,7 @@ func (o *Options) Validate() error {
 		{"burst", o.BurstSize, o.BurstSize >= 1, "at least 1"},
 		{"burst", o.BurstSize, o.Rate > 0 || o.BurstSize == 1, "1 without --rate"},
 		{"delete-fraction", o.DeleteFraction, isWithin(o.DeleteFraction, 1), "0 to 1"},
-		{"delete-fraction", o.DeleteFraction, o.Workload == WorkloadSmall || o.DeleteFraction == 0, "0 unless --workload is small"},
+		{"delete-fraction", o.DeleteFraction, o.Workload == WorkloadSmall || o.Workload == WorkloadCustomer || o.DeleteFraction == 0, "0 unless --workload is small or customer"},
 		{"warmup", o.Warmup, o.Warmup >= 0, "at least 0s"},
 		{"duration", o.Duration, o.Duration > 0, "more than 0s"},
 		{"timeline", o.TimelineInterval, o.TimelineInterval == 0 || o.TimelineInterval >= 10*time.Millisecond, "at least 10ms"},

@@ -49,6 +49,8 @@ type Report struct {
 	// Seconds exceeds Options.Duration if the cluster fell behind Options.Rate.
 	Seconds float64 `json:"seconds"`
 	Summary
+	// Jobs describes the runs of each job. Their work counts in the costs per commit.
+	Jobs map[Job]Summary `json:"jobs,omitempty"`
 	// WorstProcess has the highest p99.
 	WorstProcess             ProcessSummary `json:"worst_process"`
 	ClientContextSwitchCount float64        `json:"client_context_switches_per_commit"`
@@ -115,6 +117,7 @@ func (m *Measurement) CreateReport() *Report {
 		VerifiedCount: m.VerifiedCount, IsVerified: m.VerifiedCount == m.Options.DatabaseCount,
 	}
 	report.addLatencies(m)
+	report.addJobLatencies(m)
 	report.AddUsage(m)
 	report.addProblems(m.Processes)
 	return report
@@ -142,6 +145,17 @@ func (r *Report) addLatencies(m *Measurement) {
 	r.Summary = latencies.Summarize(0, len(latencies.intervals), m.Elapsed)
 	if r.TimelineInterval > 0 {
 		r.Timeline = summarizeIntervals(&latencies, r.TimelineInterval, m.Elapsed)
+	}
+}
+
+func (r *Report) addJobLatencies(m *Measurement) {
+	r.Jobs = map[Job]Summary{}
+	for _, job := range r.ListJobs() {
+		var latencies Timeline
+		for _, process := range m.Processes {
+			latencies.MergeIntervals(process.JobIntervals[job])
+		}
+		r.Jobs[job] = latencies.Summarize(0, len(latencies.intervals), m.Elapsed)
 	}
 }
 

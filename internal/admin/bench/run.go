@@ -47,6 +47,7 @@ type Measurement struct {
 type ProcessResult struct {
 	Index              int
 	Intervals          []*hdrhistogram.Snapshot
+	JobIntervals       map[Job][]*hdrhistogram.Snapshot
 	CPUTime            time.Duration
 	ContextSwitchCount int64
 	// FailedCount is the number of databases that have returned an error, in this phase or before.

@@ -31,7 +31,7 @@ func (o *Options) getWideStride() int { return o.RowCount / wideUpdateCount }
 // listStatements returns statements whose parameter 1 is a row ID, and whose parameter 2 is a payload.
 func (o *Options) listStatements() [statementCount]string {
 	return [statementCount]string{
-		beginTransaction:  "BEGIN IMMEDIATE",
+		beginTransaction:  "BEGIN " + map[bool]string{false: "IMMEDIATE", true: "DEFERRED"}[o.Begin == beginDeferred],
 		commitTransaction: "COMMIT",
 		insertEvent:       "INSERT INTO event(account_id, payload) VALUES (?, ?)",
 		insertKeyedEvent:  "INSERT INTO event VALUES (" + randomKeyExpression + ", ?, ?)",
@@ -57,7 +57,15 @@ func (d *Database) prepareStatements() (err error) {
 	return nil
 }
 
+// isOmitted reports whether autocommit mode leaves the statement out.
+func (o *Options) isOmitted(id statementID) bool {
+	return o.Begin == beginNone && (id == beginTransaction || id == commitTransaction)
+}
+
 func (d *Database) executeStatement(id statementID, arguments ...any) error {
+	if d.options.isOmitted(id) {
+		return nil
+	}
 	if _, err := d.statements[id].Exec(arguments...); err != nil {
 		return fmt.Errorf("%s: %w", d.options.listStatements()[id], err)
 	}
