@@ -49,7 +49,7 @@ func isReadOnlyRequest(request wire.Message) bool {
 	switch request.(type) {
 	case *wire.GetMap, *wire.GetNodeReport, *wire.ListLocks, *wire.MeasureSnapshots, *wire.ListVersions, *wire.ListBackupServices,
 		*wire.Probe, *wire.ProbeLog, *wire.ReadLog, *wire.ConfirmRecord, *wire.FinishTakeover,
-		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks, *wire.ListChecksums:
+		*wire.PinChunks, *wire.ReadChunk, *wire.PinShard, *wire.ReadPinnedBlocks, *wire.ListChecksums, *wire.ListChangedBlocks:
 		return true
 	}
 	return false

@@ -25,7 +25,7 @@ func getPriority(request wire.Message) admission.Priority {
 		}
 	case *wire.ReadChunk:
 		return getLogReadPriority(&request.Route)
-	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks, *wire.ListChecksums:
+	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks, *wire.ListChecksums, *wire.ListChangedBlocks:
 		return admission.Read
 	case *wire.WriteShard, *wire.WriteHint:
 		return admission.Checkpoint
@@ -51,7 +51,7 @@ func (c *call) IsAbandoned() bool {
 	}
 	switch c.request.(type) {
 	case *wire.Acquire, *wire.Renew, *wire.GetMap, *wire.ListLocks, *wire.ReadLog, *wire.ReadChunk, *wire.ReadBlocks, *wire.ReadChanges,
-		*wire.ReadPinnedBlocks, *wire.ListChecksums:
+		*wire.ReadPinnedBlocks, *wire.ListChecksums, *wire.ListChangedBlocks:
 		return true
 	}
 	return false

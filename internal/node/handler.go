@@ -162,6 +162,11 @@ func (n *Node) handleBlockingRequest(peer *transport.Peer, request wire.Message)
 		return n.readPinnedBlocks(request)
 	case *wire.ListChecksums:
 		return n.shards.ListChecksums(request)
+	case *wire.ListChangedBlocks:
+		if err := n.checkShardReads(); err != nil {
+			return nil, err
+		}
+		return n.shards.ListChangedBlocks(request)
 	case *wire.ListVersions:
 		return n.listVersions(request)
 	case *wire.ListRecentBlocks:

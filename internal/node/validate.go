@@ -51,6 +51,9 @@ func validateFields(layout placement.Layout, request wire.Message) (err error) {
 		return cmp.Or(validateRanks(request.Epoch), validatePosition(layout, request.Name, request.Position))
 	case *wire.SetCheckpoint:
 		checkpoint := &request.Checkpoint
+		if count := len(checkpoint.Ownerships); count > wire.MaxOwnershipCount {
+			return fmt.Errorf("the checkpoint has %d ownerships, expected at most %d", count, wire.MaxOwnershipCount)
+		}
 		if checkpoint.Origin != "" {
 			err = wire.ValidateName(checkpoint.Origin)
 		}

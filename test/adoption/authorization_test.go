@@ -119,7 +119,7 @@ func checkDatabaseIsInaccessible(t *testing.T, cluster *harness.Cluster, configP
 			&wire.WriteChunk{Guard: guard}, &wire.ReadChunk{Route: route}, &wire.FenceShard{Claim: claim}, &wire.WriteShard{Guard: guard},
 			&wire.WriteHint{WriteShard: wire.WriteShard{Guard: guard}}, &wire.ReadHint{Name: foreignName}, &wire.ListRecentBlocks{Route: route},
 			&wire.PinShard{Route: route}, &wire.ReadPinnedBlocks{ReadBlocks: wire.ReadBlocks{Route: route}}, &wire.MeasureSnapshots{Route: route},
-			&wire.ListChecksums{Route: route},
+			&wire.ListChecksums{Route: route}, &wire.ListChangedBlocks{Route: route},
 			&wire.ListRelatives{Name: foreignName}, &wire.Probe{Route: wire.Route{Name: placement.GetSnapshotName(foreignName, "label")}},
 			&wire.ReadBlocks{Route: route, BlockCount: 1}, &wire.ReportCorruption{Route: route}, &wire.ReadChanges{Name: foreignName})
 		for _, name := range ownNames {

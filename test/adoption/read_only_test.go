@@ -85,7 +85,7 @@ func TestReadOnlyCertificate(t *testing.T) {
 		}
 		// Revocations has only what the authority has signed. The reply to ListBackupServices has only the node's time.
 		require.ElementsMatch(t, strings.Fields(`GetMap GetNodeReport Revocations ListLocks ListVersions MeasureSnapshots Probe ProbeLog ReadLog
-			ConfirmRecord FinishTakeover PinChunks ReadChunk PinShard ReadPinnedBlocks ListChecksums ListBackupServices`), allowedTypes)
+			ConfirmRecord FinishTakeover PinChunks ReadChunk PinShard ReadPinnedBlocks ListChecksums ListChangedBlocks ListBackupServices`), allowedTypes)
 	})
 
 	t.Run("a reader's messages store no record of its making", func(t *testing.T) {

@@ -108,7 +108,7 @@ func TestFaultyTenantStopsNoOtherTenant(t *testing.T) {
 			&wire.Append{}, &wire.WriteChunk{}, &wire.SetCheckpoint{}, &wire.SetCheckpoint{}, &wire.WriteShard{}, &wire.WriteHint{}, &wire.FenceShard{},
 			&wire.ReadLog{}, &wire.ReadChunk{}, &wire.ReadBlocks{}, &wire.PinShard{}, &wire.ReadPinnedBlocks{}, &wire.PinChunks{}, &wire.ListVersions{},
 			&wire.ListRecentBlocks{}, &wire.ListChecksums{}, &wire.MeasureSnapshots{}, &wire.ReportCorruption{}, &wire.ReportActivity{}, &wire.ListLocks{}, &wire.Seal{}, &wire.TrimLog{},
-			&wire.ConfirmRecord{}, &wire.Handover{}, &wire.Renew{}, &wire.Acquire{},
+			&wire.ConfirmRecord{}, &wire.Handover{}, &wire.Renew{}, &wire.ListChangedBlocks{}, &wire.Acquire{},
 		} {
 			tenant.fillValue(reflect.ValueOf(request).Elem())
 			successCount += tenant.sendRequest(name, request)

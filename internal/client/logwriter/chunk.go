@@ -102,7 +102,7 @@ func (w *Writer) WriteChunk(payload []byte) (wire.ChunkID, error) {
 	request := &wire.WriteChunk{Payload: payload}
 	deadline := time.Now().Add(timing.OperationTimeout)
 	w.lock <- struct{}{}
-	err := w.finishOwnRecord(time.Until(deadline))
+	err := w.prepareNextLSN(time.Until(deadline))
 	request.ID.LSN = w.getCommitted().LSN + 1
 	w.chunkLSN.Store(request.ID.LSN)
 	stream := w.selectStream()

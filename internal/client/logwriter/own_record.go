@@ -23,6 +23,17 @@ func (w *Writer) finishOwnRecord(timeout time.Duration) error {
 	return nil
 }
 
+// prepareNextLSN is finishOwnRecord before a commit or a chunk. After a possible restore of all servers it also ends the wire.Ownership
+// with a barrier: a clone of this process may have continued it in the lost history.
+func (w *Writer) prepareNextLSN(timeout time.Duration) error {
+	count := w.lease.GetVerificationCount()
+	if err := w.finishOwnRecord(timeout); err != nil || count == w.barrierVerificationCount || w.isNextLSNReserved() {
+		return err
+	}
+	w.barrierVerificationCount = count
+	return w.appendOwnRecord(w.getCommitted().Next, timeout)
+}
+
 // appendOwnRecord requires a successful finishOwnRecord.
 func (w *Writer) appendOwnRecord(next placement.LogGroup, timeout time.Duration) error {
 	last := w.getCommitted()

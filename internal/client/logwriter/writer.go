@@ -64,6 +64,8 @@ type Writer struct {
 	// lock is full while a record is being appended, and guards the remaining fields.
 	lock        chan struct{}
 	commitCount int
+	// barrierVerificationCount is the lease's verification count before the last barrier of prepareNextLSN.
+	barrierVerificationCount uint64
 	// isClosed stops a commit that has raced with MoveLogHome, and whose chunks that may have passed.
 	isClosed bool
 	// unfinished is an own record without a quorum, or nil. It changes no content, so it is sent again instead of failing the lease.
@@ -123,7 +125,7 @@ func (w *Writer) Append(commit Commit) (wire.Position, error) {
 	if w.isClosed {
 		return wire.Position{}, fmt.Errorf("%w: %q is being closed", lease.ErrFailed, w.lease.Name)
 	}
-	err := w.finishOwnRecord(timing.OperationTimeout)
+	err := w.prepareNextLSN(timing.OperationTimeout)
 	if err == nil && !commit.Exists {
 		// The home group alone shows whether a database exists.
 		err = w.moveLog(placement.HomeGroup, timing.OperationTimeout)

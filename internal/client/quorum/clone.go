@@ -23,6 +23,9 @@ func (s *Session) SetOrigin(origin string) {
 // addOrigin sets the fields of a checkpoint that a volume does not track.
 func (s *Session) addOrigin(checkpoint *wire.Checkpoint) {
 	checkpoint.Origin, checkpoint.CloneTime = s.shards.GetOrigin(), s.cloneTime.Load()
+	if !s.lease.Client.GetView().HasOwnershipVersion() {
+		checkpoint.Ownerships = nil // Release 0.3.1 could not read the disk of a member that has stored them.
+	}
 }
 
 // StartFork starts a batch that makes an empty shard share the blocks at pin.

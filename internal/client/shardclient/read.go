@@ -28,6 +28,8 @@ type BlockRead struct {
 	MaxVersion uint64
 	// IsPrefetch says that the caller is one of many background goroutines.
 	IsPrefetch bool
+	// IsSpeculative says that no statement waits for the blocks. The read can then take seconds, and fail with wire.StatusOverloaded.
+	IsSpeculative bool
 }
 
 // CorruptBlockError is returned by the verify function of ReadBlocks for a block whose checksum is wrong.
@@ -49,7 +51,10 @@ func (r BlockRead) getHedgeDelay() time.Duration {
 }
 
 func (r BlockRead) buildRequest(route wire.Route) wire.ReadBlocks {
-	return wire.ReadBlocks{Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), Blocks: r.Blocks, MinVersion: r.MinVersion, MaxVersion: r.MaxVersion}
+	return wire.ReadBlocks{
+		Route: route, FirstBlock: r.FirstBlock, BlockCount: uint32(r.BlockCount), Blocks: r.Blocks,
+		MinVersion: r.MinVersion, MaxVersion: r.MaxVersion, IsSpeculative: r.IsSpeculative,
+	}
 }
 
 // ReadBlocks passes one replica's answer after another to verify, until it returns nil. verify must not retain the data.

@@ -124,6 +124,7 @@ func (s *committedState) followLog(familyName string, log *quorum.Recovery) (has
 	}
 	if !keepsMemtable {
 		*current = memtable{layout: current.layout, pools: current.pools, snapshotCount: current.snapshotCount, checkpoint: log.Checkpoint, head: log.Checkpoint.Position}
+		current.ownerships = log.Checkpoint.ListOwnerships()
 	}
 	for index, content := range contents {
 		current.addRecord(records[index].Position, content)

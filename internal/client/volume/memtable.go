@@ -58,6 +58,8 @@ type memtable struct {
 	// checkpoint is what the stripes hold. Its ShardVersions is replaced, never modified.
 	checkpoint wire.Checkpoint
 	head       wire.Position
+	// ownerships is the list at head. Each record modifies it, so no checkpoint shares it.
+	ownerships wire.OwnershipList
 	// endsWithBulkLoadIntent says that the record at head is the intent of a bulk load.
 	endsWithBulkLoadIntent bool
 	// sealedLayers, oldest first, are immutable and may be used without a lock.
@@ -94,6 +96,7 @@ func (o *memtable) addRecord(position wire.Position, content commit) {
 	active.memorySize += memorySize
 	o.memorySize += memorySize
 	active.minSize, active.maxSize = min(active.minSize, position.Size), max(active.maxSize, position.Size, content.bulkLoadSize)
+	o.ownerships.AddRecord(o.head, position, content.kind)
 	active.position, o.head = position, position
 	if content.chunks != nil {
 		o.chunkedBlockCount += content.chunks.BlockCount
@@ -209,11 +212,13 @@ func (h history) applyChanges(content []byte) {
 }
 
 func recoverMemtable(recovery *quorum.Recovery, layout placement.Layout, pools *slabPools) (memtable, error) {
-	recovered := memtable{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position}
+	recovered := memtable{layout: layout, pools: pools, checkpoint: recovery.Checkpoint, head: recovery.Checkpoint.Position, ownerships: recovery.Checkpoint.ListOwnerships()}
 	records := recovery.Records
 	if len(records) == 1 && len(records[0].Payload) == 0 && records[0].Size == recovered.head.Size && !recovery.NeedsCheckpoint {
 		// The stripes are also the state after this open's barrier, so an idle volume has nothing to write.
+		recovered.ownerships.AddRecord(recovered.head, records[0].Position, wire.RecordEmpty)
 		recovered.checkpoint.Position, recovered.head = records[0].Position, records[0].Position
+		recovered.checkpoint.Ownerships = slices.Clone(recovered.ownerships)
 		return recovered, nil
 	}
 	for _, record := range records {

@@ -31,6 +31,9 @@ type modelRun struct {
 	managers [2]*Manager
 	volume   *Volume
 	readers  sync.WaitGroup
+	// positions has one element for each operation. Only a bulk load may leave one of the last 32 unproven.
+	positions    []recordedPosition
+	hasBulkLoads bool
 
 	mutex sync.Mutex
 	// versions lists the committed contents. Its last element may be a commit in flight.
@@ -63,7 +66,7 @@ func generateLimits(random *rand.Rand) Limits {
 func runModel(t *testing.T, seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	layout := placement.Layout{GroupCount: 1, StripeBlockCount: 1 + random.Uint32N(9), ShardCount: uint8(1 + random.IntN(4))}
-	r := &modelRun{t: t, random: random, cluster: newModelCluster(t, seed, layout), versions: [][]byte{nil}}
+	r := &modelRun{t: t, random: random, cluster: newModelCluster(t, seed, layout), versions: [][]byte{nil}, hasBulkLoads: seed/60%2 == 1}
 	r.cluster.maxLatency = 4 * time.Millisecond
 	r.cluster.failureRate = []float64{0, 0.02, 0.1}[random.IntN(3)]
 	for index := range r.managers {
@@ -78,7 +81,7 @@ func runModel(t *testing.T, seed uint64) {
 	defer r.readers.Wait()
 	for range 80 {
 		switch choice := random.IntN(20); {
-		case choice < 2 && seed/60%2 == 1:
+		case choice < 2 && r.hasBulkLoads:
 			r.runBulkLoad()
 		case choice < 13:
 			r.runTransaction()
@@ -89,6 +92,7 @@ func runModel(t *testing.T, seed uint64) {
 		default:
 			time.Sleep(time.Millisecond << random.IntN(14))
 		}
+		r.checkPositions()
 	}
 	r.checkFinalState()
 }

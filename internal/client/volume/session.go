@@ -25,6 +25,7 @@ type readSession interface {
 	GetReadDeadline() *observable.Integer[int64]
 	ReadChunk(context.Context, wire.ChunkID) ([]byte, error)
 	ReadBlocks(ctx context.Context, read quorum.BlockRead, verify func(*wire.BlockRange) error) error
+	ListChangedBlocks(ctx context.Context, request wire.ListChangedBlocks, addBlock func(uint64)) error
 }
 
 type writeSession interface {

@@ -59,6 +59,7 @@ type modelReplica struct {
 type modelBlock struct {
 	content  [blockSize]byte
 	checksum uint64
+	stamp    uint64
 }
 
 func newModelCluster(t testing.TB, seed uint64, layout placement.Layout) *modelCluster {
@@ -350,7 +351,7 @@ func (b *modelBatch) applyBlocks(replica *modelReplica, blocks []delta.Block, is
 			b.session.t.Errorf("batch %+v has a partial delta for block %d, which the replica lacks", b, block.Index)
 		}
 		block.Apply(stored.content[:])
-		stored.checksum = block.Checksum
+		stored.checksum, stored.stamp = block.Checksum, b.target.LSN
 		replica.blocks[block.Index] = stored
 	}
 	if isLast {

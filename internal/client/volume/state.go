@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
@@ -90,7 +91,7 @@ func (s *committedState) sealMemtable() ([]*layer, wire.Checkpoint) {
 		// The bulk load may be running, or have a commit of which the memtable does not know.
 		return nil, s.memtable.checkpoint
 	}
-	return s.memtable.sealLayers(), wire.Checkpoint{Position: s.memtable.head}
+	return s.memtable.sealLayers(), wire.Checkpoint{Position: s.memtable.head, Ownerships: slices.Clone(s.memtable.ownerships)}
 }
 
 func (s *committedState) getHead() (head wire.Position, isIntent bool) {

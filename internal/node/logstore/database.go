@@ -104,7 +104,7 @@ func (d *Database) SetCheckpoint(checkpoint wire.Checkpoint) (wal.Sequence, erro
 	if err := d.checkNotDroppedLocked(); err != nil || checkpoint.LSN <= d.checkpoint.LSN {
 		return d.sequence, err
 	}
-	checkpoint.ShardVersions = slices.Clone(checkpoint.ShardVersions)
+	checkpoint.ShardVersions, checkpoint.Ownerships = slices.Clone(checkpoint.ShardVersions), slices.Clone(checkpoint.Ownerships)
 	recordCount := len(d.records)
 	sequence, err := d.mutateStateLocked(d.lock, checkpoint, d.requiredLSN)
 	if len(d.records) < recordCount {

@@ -100,6 +100,9 @@ func (e *entry) CodeFields(c *codec.Codec) {
 		if flags&requiredLSNFlag != 0 {
 			codec.CodeInteger(c, &e.requiredLSN)
 		}
+		if flags&sectionFlag != 0 {
+			codec.CodeSection(c, func() { e.codeSection(c) })
+		}
 	case kindRecord, kindLostRecord, kindRecordEpoch:
 		(*storedRecord)(&e.logEntry).codeFields(c)
 	case kindCatchUp:
@@ -129,7 +132,16 @@ const (
 	requiredLSNFlag entryKind = 0x80
 	originFlag      entryKind = 0x40
 	addressFlag     entryKind = 0x20
+	sectionFlag     entryKind = 0x10
 )
+
+// codeSection codes the fields of a state that release 0.3.1 lacks. A new field goes to the end.
+func (e *entry) codeSection(c *codec.Codec) {
+	codec.CodeSlice(c, (*[]wire.Ownership)(&e.checkpoint.Ownerships), codeStoredOwnership)
+}
+
+// needsSection reports whether a field of codeSection is not zero.
+func (e *entry) needsSection() bool { return len(e.checkpoint.Ownerships) > 0 }
 
 func (e *entry) codeKind(c *codec.Codec) (flags entryKind) {
 	kind := e.kind
@@ -142,8 +154,11 @@ func (e *entry) codeKind(c *codec.Codec) (flags entryKind) {
 	if e.requiredLSN != 0 {
 		kind |= requiredLSNFlag
 	}
+	if e.needsSection() {
+		kind |= sectionFlag
+	}
 	codec.CodeInteger(c, &kind)
-	e.kind = kind &^ (requiredLSNFlag | originFlag | addressFlag)
+	e.kind = kind &^ (requiredLSNFlag | originFlag | addressFlag | sectionFlag)
 	return kind &^ e.kind
 }
 

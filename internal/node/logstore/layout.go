@@ -43,6 +43,12 @@ func (v *storedCheckpoint) codeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
 }
 
+func codeStoredOwnership(c *codec.Codec, o *wire.Ownership) {
+	codec.CodeFixed64(c, &o.ID)
+	codec.CodeInteger(c, &o.LastLSN)
+	codec.CodeFixed64(c, &o.LastChecksum)
+}
+
 func (r *storedRecord) codeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.Epoch)
 	(*storedPosition)(&r.Record.Position).codeFields(c)

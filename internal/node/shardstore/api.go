@@ -29,6 +29,7 @@ type ClientInterface interface {
 	ReleasePin(key Key, id uint64)
 	ReadPinnedBlocks(*wire.ReadPinnedBlocks) (*wire.BlockRange, error)
 	ListChecksums(*wire.ListChecksums) (*wire.ChecksumList, error)
+	ListChangedBlocks(*wire.ListChangedBlocks) (*wire.ChangedBlockPage, error)
 	MeasureSnapshots(Key) uint64
 }
 

@@ -93,6 +93,8 @@ type Checkpoint struct {
 	Origin string
 	// CloneTime is the time of that record in milliseconds since the Unix epoch, or 0 if it is unknown.
 	CloneTime int64
+	// Ownerships is empty if the owner or a member has not kept the list; see ListOwnerships.
+	Ownerships OwnershipList
 }
 
 // CodeFields implements codec.Value.
@@ -101,6 +103,9 @@ func (v *Checkpoint) CodeFields(c *codec.Codec) {
 	codec.CodeSlice(c, &v.ShardVersions, codec.CodeInteger)
 	if codec.CodeString(c, &v.Origin); v.Origin != "" {
 		codec.CodeInteger(c, &v.CloneTime)
+	}
+	if c.HasVersion(version6) {
+		codec.CodeValues(c, (*[]Ownership)(&v.Ownerships))
 	}
 }
 

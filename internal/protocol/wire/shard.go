@@ -105,6 +105,8 @@ type ReadBlocks struct {
 	MaxVersion uint64
 	// Blocks, unless it is empty, replaces FirstBlock and BlockCount.
 	Blocks []uint64
+	// IsSpeculative says that no statement waits for the blocks. A node serves such reads within a budget, and refuses the excess with StatusOverloaded.
+	IsSpeculative bool
 }
 
 // CodeFields implements codec.Value.
@@ -115,6 +117,9 @@ func (r *ReadBlocks) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.MinVersion)
 	codec.CodeInteger(c, &r.MaxVersion)
 	codec.CodeSlice(c, &r.Blocks, codec.CodeInteger)
+	if c.HasVersion(version6) {
+		codec.CodeBool(c, &r.IsSpeculative)
+	}
 }
 
 // GetType implements Message.
