@@ -20,9 +20,10 @@ type appMachine struct {
 	// databases has an element for each of record.Owners, and shares its mutex.
 	databases []*bench.HostDatabase
 	// failedHost is the process that has had its fault in the current phase, if any.
-	failedHost   *bench.Host
-	initialUsage bench.HostUsage
-	tenant       tenant
+	failedHost      *bench.Host
+	initialUsage    bench.HostUsage
+	initialCounters bench.ClientCounters
+	tenant          tenant
 
 	hostMutex sync.Mutex // Guards writes to the remaining fields, and their use in the background. Lock it before machine.mutex.
 	host      *bench.Host
@@ -41,7 +42,7 @@ func (a *appMachine) replaceHost(host *bench.Host) (previous *bench.Host) {
 	a.collectSamples()
 	a.hostMutex.Lock()
 	defer a.hostMutex.Unlock()
-	previous, a.host, a.initialUsage = a.host, host, bench.HostUsage{}
+	previous, a.host, a.initialUsage, a.initialCounters = a.host, host, bench.HostUsage{}, bench.ClientCounters{}
 	return previous
 }
 
@@ -120,6 +121,7 @@ func (a *appMachine) startEvent(ctx context.Context, index int) {
 	if a.initialUsage = a.collectSamples(); a.host == nil {
 		return
 	}
+	a.initialCounters = a.host.ReadCounters()
 	if databases := a.host.ListDatabases(); len(databases) > 0 {
 		a.updateRecord(func(record *machineRecord) { record.Phases[index].LogGroup = databases[0].ReadLedger().LogGroup })
 	}
@@ -157,9 +159,14 @@ func (a *appMachine) takeOverDatabases(ctx context.Context, phaseIndex int) {
 
 func (a *appMachine) endEvent(_ context.Context, index int) {
 	usage := a.collectSamples()
+	var counters bench.ClientCounters
+	if a.host != nil {
+		counters = a.host.ReadCounters().Subtract(a.initialCounters)
+	}
 	a.updateRecord(func(record *machineRecord) {
 		record.Phases[index].Usage.Processes = []bench.ProcessResult{{
 			CPUTime: max(usage.CPUTime-a.initialUsage.CPUTime, 0), ContextSwitchCount: max(usage.ContextSwitchCount-a.initialUsage.ContextSwitchCount, 0),
+			Counters: counters,
 		}}
 	})
 	if a.failedHost != nil && a.plan.Phases[index].Event.AppFault == faultPause {

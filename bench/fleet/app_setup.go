@@ -81,6 +81,7 @@ func (a *appMachine) waitForCluster(ctx context.Context) {
 	defer cancel()
 	_ = clock.Sleep(ctx, time.Duration(a.getProcess())*statusInterval) // waitUntil notices the end of ctx.
 	waitUntil(ctx, time.Duration(max(a.plan.countProcesses(), 30))*statusInterval, func() bool { return a.runPicket(ctx, "status") == nil })
+	a.updateRecord(func(record *machineRecord) { record.FillStartTime = time.Since(a.plan.getTime(0)) })
 	a.printProgress("filling the databases")
 }
 

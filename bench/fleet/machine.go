@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/admin/bench"
 	"github.com/pumice-fleetworks/picket/internal/admin/deployment"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
@@ -74,19 +75,22 @@ Each further index runs one application process. The record is saved after each 
 }
 
 func loadPlan(flags *planFlags, shape, configDirectory string, startUnixSeconds int64) (*plan, []serverHost, error) {
-	hosts, err := listHosts(deployment.Directory(configDirectory))
+	settings, err := config.Load[config.Monitor](deployment.Directory(configDirectory).GetConfigPath(deployment.GetServerName(transport.RoleMonitor, 0)))
 	if err != nil {
 		return nil, nil, err
 	}
-	nodeCount := 0
-	for _, host := range hosts {
-		nodeCount += len(host.indexes[transport.RoleNode])
-	}
-	p, err := flags.createPlan(shape, len(hosts), nodeCount)
+	hosts, err := listHosts(settings)
 	if err != nil {
 		return nil, nil, err
 	}
-	p.StartUnixSeconds = startUnixSeconds
+	p, err := flags.createPlan(shape, len(hosts), len(settings.InitialMap.Nodes))
+	if err != nil {
+		return nil, nil, err
+	}
+	p.StartUnixSeconds, p.Lease = startUnixSeconds, time.Duration(settings.InitialMap.Lease)
+	for _, node := range settings.InitialMap.Nodes {
+		flags.nodeAddresses = append(flags.nodeAddresses, node.Address)
+	}
 	return p, hosts, nil
 }
 
@@ -117,6 +121,7 @@ func (m *machine) runPlan(ctx context.Context, configDirectory string) error {
 
 func (m *machine) runRole(ctx context.Context, own role) {
 	ctx, cancel := context.WithCancel(ctx)
+	m.background.Go(func() { m.sampleTimes(ctx) })
 	own.setUp(ctx)
 	m.saveProgress("the set-up has ended", func(record *machineRecord) { record.ReadyTime = time.Since(m.plan.getTime(0)) })
 	m.background.Go(func() { m.sampleSeconds(ctx) })

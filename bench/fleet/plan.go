@@ -88,6 +88,7 @@ type plan struct {
 	Mix                  mix
 	HostCount, NodeCount int
 	StartUnixSeconds     int64
+	Lease                time.Duration
 }
 
 func (p *plan) getTime(second int) time.Time { return time.Unix(p.StartUnixSeconds+int64(second), 0) }
@@ -141,6 +142,9 @@ type planFlags struct {
 	*shapeFlags
 	mix                                                 mix
 	path, referencePath, dataDirectory, outputDirectory string
+	networkProcess                                      string
+	// nodeAddresses is set by loadPlan.
+	nodeAddresses []string
 }
 
 func addPlanFlags(command *cobra.Command) *planFlags {
@@ -152,6 +156,7 @@ func addPlanFlags(command *cobra.Command) *planFlags {
 	flags.StringVar(&f.referencePath, "reference-program", "", "`path` of the program that a phase with --reference runs; see bench/fleet/reference.go")
 	flags.StringVar(&f.dataDirectory, "data", "", "`directory` for temporary data (default $TMPDIR or /var/tmp)")
 	flags.StringVar(&f.outputDirectory, "output", "", "`directory` for the records")
+	flags.StringVar(&f.networkProcess, "network-process", "", "`name` of a process that carries the machine's traffic, such as a tunnel; its CPU time counts as sending")
 	_ = flags.MarkHidden("timeline") // The flag exists. A record always has a timeline.
 	return f
 }

@@ -116,6 +116,15 @@ func TestPlanVerifiesEveryDatabaseAcrossFaults(t *testing.T) {
 		require.Positive(t, min(current.Cost.StorageCPUMicroseconds, current.Cost.ClientCPUMicroseconds, current.StorageBusyPercent))
 	}
 
+	var names []string
+	for _, row := range merged.Times {
+		names = append(names, row.Name)
+		require.Positive(t, row.LimitSeconds, row.Name)
+		require.Positive(t, row.AppPercent.Computing, row.Name)
+	}
+	require.Equal(t, []string{"Fill", "Open all", "0", "0: take over", "1", "1: take over", "Read and verify"}, names)
+	require.Positive(t, min(merged.Times[2].Commit.Waits.CommitMilliseconds, merged.Times[2].Commit.Flush, merged.Times[2].Commit.NodeAppend))
+
 	// The killed process's databases have other owners, but their history begins on its machine.
 	require.NoError(t, os.Remove(filepath.Join(directory, "7"+recordSuffix)))
 	merged, err = runFleet("report " + directory)

@@ -80,10 +80,11 @@ type machineRecord struct {
 	Seconds []secondRecord
 	Phases  []phaseRecord
 	Owners  []ownerRecord
-	// ReadyTime and FinishTime are the ends of the set-up and of the verification, counted from the start of the plan.
-	ReadyTime, FinishTime time.Duration
-	EndedPhaseCount       int
-	Problems              []string
+	Times   []timeSample
+	// FillStartTime, and the ends of the set-up and of the verification, count from the start of the plan.
+	FillStartTime, ReadyTime, FinishTime time.Duration
+	EndedPhaseCount                      int
+	Problems                             []string
 }
 
 // addSample ignores a sample outside the plan.

@@ -25,6 +25,7 @@ type report struct {
 	VerifiedCount    int           `json:"verified_databases"`
 	MachineProblems  []string      `json:"machine_problems"`
 	DatabaseProblems []string      `json:"database_problems"`
+	Times            []timeRow     `json:"times"`
 	// Timeline has an element for each second.
 	Timeline []load `json:"timeline"`
 }
@@ -51,7 +52,7 @@ type machineReport struct {
 func newReportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "report DIR...",
-		Short: "Compare the records of \"fleet machine\" with the targets, and fail unless every database is verified",
+		Short: "Compare the records of \"fleet machine\" with the targets, show where the time went, and fail unless every database is verified",
 		Args:  cobra.MinimumNArgs(1),
 	}
 	writeReport := addOutputFlags(command)
@@ -94,6 +95,7 @@ func (r *run) createReport(baselineRate float64) *report {
 			merged.Timeline = append(merged.Timeline, r.summarizeLoad(window{second, second + 1}))
 		}
 	}
+	merged.Times = r.createTimeTable(merged.Phases)
 	return merged
 }
 
@@ -151,7 +153,8 @@ func (r *report) printTables(output io.Writer) error {
 			name = ""
 		}
 	}
-	printRow("\n%d of %d databases are verified.", r.VerifiedCount, r.DatabaseCount)
+	printRow("\n%s", formatTimeTable(r.Times))
+	printRow("%d of %d databases are verified.", r.VerifiedCount, r.DatabaseCount)
 	for _, problems := range [][]string{r.MachineProblems, r.DatabaseProblems} {
 		for _, problem := range problems[:min(len(problems), maxPrintedProblemCount)] {
 			printRow("%s", problem)

@@ -110,8 +110,9 @@ type window struct{ start, end int }
 type summary struct {
 	bench.Summary
 	// ServiceP99Milliseconds omits the wait for the database's earlier transactions.
-	ServiceP99Milliseconds float64 `json:"service_p99_ms"`
-	ErrorCount             int     `json:"errors"`
+	ServiceP99Milliseconds  float64 `json:"service_p99_ms"`
+	ServiceMeanMilliseconds float64 `json:"service_mean_ms"`
+	ErrorCount              int     `json:"errors"`
 }
 
 var (
@@ -136,7 +137,7 @@ func summarizeWindow(records []*machineRecord, w window, kinds ...series) (resul
 			}
 		}
 	}
-	result.ServiceP99Milliseconds = serviceTimes.getPercentile(99)
+	result.ServiceP99Milliseconds, result.ServiceMeanMilliseconds = serviceTimes.getPercentile(99), serviceTimes.getMean()
 	result.Summary = bench.Summary{
 		CommitCount: int64(latencies.countLatencies()), CommitsPerSecond: float64(latencies.countLatencies()) / float64(max(w.end-w.start, 1)),
 		MeanMilliseconds: latencies.getMean(), P50Milliseconds: latencies.getPercentile(50), P99Milliseconds: latencies.getPercentile(99),

@@ -91,11 +91,7 @@ type serverHost struct {
 }
 
 // listHosts returns the hosts of the nodes in order, and then those that have only a monitor.
-func listHosts(directory deployment.Directory) (hosts []serverHost, err error) {
-	settings, err := config.Load[config.Monitor](directory.GetConfigPath(deployment.GetServerName(transport.RoleMonitor, 0)))
-	if err != nil {
-		return nil, err
-	}
+func listHosts(settings *config.Monitor) (hosts []serverHost, err error) {
 	addServer := func(role transport.Role, index int, address string) {
 		name, _, splitErr := net.SplitHostPort(address)
 		hostIndex := slices.IndexFunc(hosts, func(host serverHost) bool { return host.name == name })

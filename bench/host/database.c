@@ -128,15 +128,38 @@ bool change_journal_mode(database *d, const task *t) {
     return !d->is_usable || apply_journal_mode(d);
 }
 
-// Returns the number after label in the result of PRAGMA picket_status, or -1.
-int64_t read_status_field(database *d, const char *label) {
+// Returns the number after label in the current row of statement, or -1.
+static double find_number(sqlite3_stmt *statement, const char *label) {
+    const char *field = strstr((const char *)sqlite3_column_text(statement, 0), label);
+    return field == NULL ? -1 : atof(field + strlen(label));
+}
+
+static int64_t read_status_field(database *d, const char *label) {
     sqlite3_stmt *statement;
-    const char *field = query_row(d, "PRAGMA picket_status", &statement)
-                            ? strstr((const char *)sqlite3_column_text(statement, 0), label)
-                            : NULL;
-    int64_t value = field == NULL ? -1 : atoll(field + strlen(label));
+    bool has_row = query_row(d, "PRAGMA picket_status", &statement);
+    int64_t value = has_row ? find_number(statement, label) : -1;
     sqlite3_finalize(statement);
     return value;
+}
+
+// The busy databases of a process share the group of their logs.
+void observe_process(database *d) {
+    ledger *l = d->ledger;
+    d->is_observation_requested = false;
+    l->log_group = read_status_field(d, "\"log_group\":");
+    sqlite3_stmt *statement;
+    // A release without metrics returns no row.
+    if (sqlite3_prepare_v2(d->connection, "PRAGMA picket_metrics", -1, &statement, NULL) ==
+            SQLITE_OK &&
+        sqlite3_step(statement) == SQLITE_ROW) {
+        l->commit_count = find_number(statement, "\npicket_client_commits_total ");
+        l->commit_wait_time =
+            1e9 * find_number(statement, "\npicket_client_commit_wait_seconds_total ");
+        l->miss_count = find_number(statement, "\npicket_client_read_duration_seconds_count ");
+        l->miss_wait_time =
+            1e9 * find_number(statement, "\npicket_client_read_wait_seconds_total ");
+    }
+    sqlite3_finalize(statement);
 }
 
 // The count of a pool includes the other connections' commits, so this looks for the failed one

@@ -26,6 +26,7 @@ typedef struct {
     _Atomic int64_t completed_task_count;
     totals initial, acknowledged, attempted, content;
     int64_t inherited_count, open_time, first_commit_time, backlog_size, log_group;
+    int64_t commit_count, commit_wait_time, miss_count, miss_wait_time;
     int64_t error_count, reopen_count;
     bool is_scanned, has_mismatch;
 } __attribute__((aligned(256))) ledger;
@@ -79,8 +80,9 @@ struct database {
     char payload[PAYLOAD_SIZE]; // It is random, and so identifies the last transaction.
     char journal_mode[16];
     uint64_t random_state;
-    bool is_usable; // False before the first open, and after an error.
-    atomic_bool is_log_group_requested;
+    bool is_usable;   // False before the first open, and after an error.
+    bool is_observer; // It reads the state of the process.
+    atomic_bool is_observation_requested;
 
     pthread_mutex_t mutex; // Guards the remaining fields.
     pthread_cond_t has_task;
@@ -99,7 +101,7 @@ bool change_journal_mode(database *d, const task *t);
 bool execute_text(database *d, const task *t);
 bool scan_database(database *d, const task *t);
 bool run_transaction(database *d, const task *t);
-int64_t read_status_field(database *d, const char *label);
+void observe_process(database *d);
 double draw_fraction(uint64_t *random_state);
 
 // load.c

@@ -119,10 +119,12 @@ bool generate_load(database *d, const task *t) {
         if (start >= t->measurement_start) {
             add_sample(d, (sample){now, now - scheduled_start, now - start});
         }
-        if (d->is_log_group_requested) {
-            d->is_log_group_requested = false;
-            l->log_group = read_status_field(d, "\"log_group\":");
+        if (d->is_observation_requested) {
+            observe_process(d);
         }
+    }
+    if (d->is_observer && d->is_usable) {
+        observe_process(d);
     }
     // The verification can decide only one unknown outcome.
     if (d->pool != NULL && l->error_count > 0) {

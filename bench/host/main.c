@@ -91,6 +91,7 @@ static void add_database(void) {
     require_condition(database_count < database_capacity, "too many databases for the ledgers");
     database *d = require_memory(aligned_alloc(_Alignof(database), sizeof *d));
     *d = (database){.ledger = &ledgers[database_count],
+                    .is_observer = database_count == 0,
                     .mutex = PTHREAD_MUTEX_INITIALIZER,
                     .has_task = PTHREAD_COND_INITIALIZER};
     STAILQ_INIT(&d->tasks);
@@ -200,7 +201,7 @@ static void write_samples(void) {
     fwrite(header, sizeof header, 1, stdout);
     for (int index = 0; index < database_count; index++) {
         database *d = databases[index];
-        d->is_log_group_requested = index == 0; // The busy databases of a process share a group.
+        d->is_observation_requested = d->is_observer;
         pthread_mutex_lock(&d->mutex);
         sample_list list = d->samples;
         d->samples = (sample_list){0};

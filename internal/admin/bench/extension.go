@@ -155,10 +155,13 @@ func (w hostWorker) generateLoad(ctx context.Context, request *workerRequest, re
 		})
 	}
 	initial, initialErr := collectSamplesAt(0)
+	sleepErr := clock.Sleep(ctx, time.Until(measurementStart.Add(options.Duration/2)))
+	initialCounters := w.ReadCounters() // They are still those of the start.
 	final, finalErr := collectSamplesAt(options.Duration)
 	waitErr := w.WaitForTasks(ctx)
 	_, err := collectSamplesAt(options.Duration)
 	result.Intervals, result.CPUTime, result.ContextSwitchCount = latencies.ExportIntervals(), final.CPUTime-initial.CPUTime, final.ContextSwitchCount-initial.ContextSwitchCount
+	result.Counters = w.ReadCounters().Subtract(initialCounters)
 	result.JobIntervals = map[Job][]*hdrhistogram.Snapshot{}
 	for job, own := range jobLatencies {
 		result.JobIntervals[job] = own.ExportIntervals()
@@ -168,5 +171,5 @@ func (w hostWorker) generateLoad(ctx context.Context, request *workerRequest, re
 			result.FailedCount++
 		}
 	}
-	return cmp.Or(initialErr, finalErr, waitErr, err)
+	return cmp.Or(initialErr, sleepErr, finalErr, waitErr, err)
 }

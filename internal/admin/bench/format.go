@@ -34,6 +34,9 @@ func (r *Report) FormatText() string {
 	addLine("Storage CPU", "%.1f µs per commit, %.0f commits/s per core (%d of %d nodes sampled)",
 		r.StorageCPUMicroseconds, r.CommitsPerStorageCore, r.SampledNodeCount, r.NodeCount)
 	addLine("Client CPU", "%.1f µs and %.2f context switches per commit", r.ClientCPUMicroseconds, r.ClientContextSwitchCount)
+	if r.Waits != (Waits{}) {
+		addLine("Client waits", "%s", r.Waits.describeMeans())
+	}
 	addLine("Nodes", "per commit: %.2f records, %.2f socket reads, %.2f socket writes, %.0f network bytes, %.2f block reads, %.3f flushes, %.0f disk bytes",
 		r.NodeCounters[RecordCounter], r.NodeCounters["network_read_calls"], r.NodeCounters["network_write_calls"],
 		r.NetworkBytes, r.ReadCount, r.NodeCounters.sumBySuffix("_flushes"), r.DiskBytes)
@@ -41,7 +44,7 @@ func (r *Report) FormatText() string {
 		nodeCount := float64(len(r.RecordShares))
 		addLine("Node shares", "%.2f to %.2f times an even share of the records", slices.Min(r.RecordShares)*nodeCount, slices.Max(r.RecordShares)*nodeCount)
 	}
-	for _, role := range [][2]string{{roleShared, "Machine"}, {roleStorage, "Storage hosts"}, {roleClient, "Client hosts"}} {
+	for _, role := range [][2]string{{RoleShared, "Machine"}, {RoleStorage, "Storage hosts"}, {RoleClient, "Client hosts"}} {
 		if c := r.MachineCounters[role[0]]; c != nil {
 			addLine(role[1], "per commit: %.1f µs CPU (%.0f%% busy), %.1f µs stolen, %.2f context switches, %.2f TCP segments sent, %.3f disk reads, %.3f disk writes",
 				c["cpu_us"], 100*c["cpu_us"]/(c["cpu_us"]+c["idle_cpu_us"]), c["stolen_cpu_us"], c["context_switches"], c["sent_tcp_segments"], c["disk_reads"], c["disk_writes"])

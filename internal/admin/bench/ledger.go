@@ -29,6 +29,8 @@ type Ledger struct {
 	BacklogSize int64
 	// LogGroup is the group of the commit log. Only a host's first database updates it, after each CollectSamples.
 	LogGroup int64
+	// Counters are updated with LogGroup, and at the end of a load.
+	Counters ClientCounters
 	// ReopenCount counts the connections that an error has made unusable.
 	ErrorCount, ReopenCount int64
 	// IsScanned reports that TaskScan has read Content, and that the integrity check has passed.

@@ -38,9 +38,9 @@ type ProcessSummary struct {
 
 // The keys of Report.MachineCounters.
 const (
-	roleStorage = "storage"
-	roleClient  = "client"
-	roleShared  = "shared"
+	RoleStorage = "storage"
+	RoleClient  = "client"
+	RoleShared  = "shared"
 )
 
 // Report is the result of a run. The storage figures are sums over the nodes.
@@ -56,6 +56,7 @@ type Report struct {
 	ClientContextSwitchCount float64        `json:"client_context_switches_per_commit"`
 	StorageCPUMicroseconds   float64        `json:"storage_cpu_us_per_commit"`
 	ClientCPUMicroseconds    float64        `json:"client_cpu_us_per_commit"`
+	Waits                    Waits          `json:"client_waits_per_commit,omitzero"`
 	// NetworkBytes counts what the nodes received and sent.
 	NetworkBytes          float64 `json:"network_bytes_per_commit"`
 	DiskBytes             float64 `json:"disk_bytes_per_commit"`
@@ -160,6 +161,7 @@ func (r *Report) addJobLatencies(m *Measurement) {
 }
 
 func (r *Report) addClientUsage(processes []ProcessResult) {
+	r.Waits = computeWaits(processes)
 	for _, process := range processes {
 		r.ClientCPUMicroseconds += float64(process.CPUTime.Microseconds()) / float64(r.CommitCount)
 		r.ClientContextSwitchCount += float64(process.ContextSwitchCount) / float64(r.CommitCount)
@@ -193,11 +195,11 @@ func (r *Report) addMachineUsage(machines []MachineUsage) {
 	r.MachineCounters = map[string]Counters{}
 	for _, machine := range machines {
 		r.LoadAverage = max(r.LoadAverage, machine.LoadAverage)
-		role := roleShared
+		role := RoleShared
 		if !machine.HasClients {
-			role = roleStorage
+			role = RoleStorage
 		} else if !machine.HasNodes {
-			role = roleClient
+			role = RoleClient
 		}
 		if r.MachineCounters[role] == nil {
 			r.MachineCounters[role] = Counters{}

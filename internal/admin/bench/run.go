@@ -50,6 +50,8 @@ type ProcessResult struct {
 	JobIntervals       map[Job][]*hdrhistogram.Snapshot
 	CPUTime            time.Duration
 	ContextSwitchCount int64
+	// Counters has the increases of the metrics. Only the extension's host reads those.
+	Counters ClientCounters
 	// FailedCount is the number of databases that have returned an error, in this phase or before.
 	FailedCount int
 }

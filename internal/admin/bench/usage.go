@@ -167,6 +167,7 @@ func sampleMachine() Counters {
 			// A partition or a virtual device would count the same I/O again.
 			if _, err := os.Stat(filepath.Join("/sys/block", device.DeviceName, "device")); err == nil {
 				counters["disk_reads"] += float64(device.ReadIOs)
+				counters["disk_read_ms"] += float64(device.ReadTicks)
 				counters["disk_writes"] += float64(device.WriteIOs)
 				counters["disk_flushes"] += float64(device.FlushRequestsCompleted)
 				counters["disk_read_bytes"] += float64(device.ReadSectors * diskstatsSectorSize)
