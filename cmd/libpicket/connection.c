@@ -8,6 +8,7 @@
 
 #include "caller.h"
 #include "connector.h"
+#include "host_detection.h"
 #include "register.h"
 #include "shell.h"
 
@@ -112,7 +113,7 @@ int picket_prepare_connection(sqlite3 *connection, char **message, const abi_fun
         }
         picket_add_functions(connection, slots);
     }
-    picket_watch_rollbacks(connection, slots);
+    picket_watch_new_connection(connection, slots);
     if (vfs == sqlite.vfs_find("picket")) {
         if (picket_take_pending_name() && !has_name) {
             *message = sqlite.mprintf("picket: the name is that of a shared in-memory database");

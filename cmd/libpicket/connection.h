@@ -3,14 +3,6 @@
 
 #include "abi.h"
 
-// Initializes a field of abi_routines from the variable slots.
-#define LOAD_FIELD(result, name, parameters) .name = (result(*) parameters)slots[SLOT_##name],
-
-typedef void sql_function(void *context, int argument_count, void **arguments);
-typedef int create_function_routine(sqlite3 *, const char *name, int argument_count, int encoding,
-                                    void *user_data, sql_function *, void *step, void *final,
-                                    void (*destroy)(void *));
-
 #pragma GCC visibility push(hidden)
 
 // Adds the SQL function picket_last_error() to connection.

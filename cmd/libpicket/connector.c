@@ -3,26 +3,15 @@
 // Outside an explicit transaction, SQLite commits a blob in sqlite3_blob_close, and a statement
 // with unread RETURNING rows in sqlite3_reset. Most connectors ignore those
 // results. The extension links no runtime, so their functions come from dlsym.
-#define _GNU_SOURCE
 #include "connector.h"
 
 #include <limits.h>
 #include <pthread.h>
+#include <stdint.h>
 #include <string.h>
 
 #include "caller.h"
-#include "connection.h"
 #include "failure.h"
-#include "host.h"
-#include "java.h"
-#include "node.h"
-#include "php.h"
-#include "python.h"
-#include "python_connection.h"
-#include "register.h"
-#include "ruby.h"
-#include "shell.h"
-#include "statement_kind.h"
 
 typedef bool database_filter(sqlite3 *connection, const abi_function *slots, const char *schema);
 
@@ -116,23 +105,6 @@ bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots) {
            picket_is_ending_statement(slots) && picket_has_database(connection, slots);
 }
 
-bool picket_end_abandoned_transaction(sqlite3 *connection, const abi_function *slots) {
-    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    return sqlite.get_autocommit(connection) || !picket_has_database(connection, slots) ||
-           sqlite.exec(connection, "ROLLBACK", NULL, NULL, NULL) == ABI_OK;
-}
-
-void picket_check_retained_lock(const abi_function *slots, void *statement) {
-    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    sqlite3 *connection = picket_get_connection(slots, statement);
-    if (sqlite.txn_state(connection, NULL) == ABI_TXN_READ &&
-        (!sqlite.stmt_readonly(statement) ||
-         picket_classify_statement(sqlite.sql(statement)) == STATEMENT_COMMIT) &&
-        picket_has_database(connection, slots)) {
-        picket_release_retained_lock(&sqlite, connection);
-    }
-}
-
 void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots,
                               void (*hook)(void *)) {
     ((void *(*)(sqlite3 *, void (*)(void *), void *))slots[SLOT_rollback_hook])(connection, hook,
@@ -148,19 +120,46 @@ static void create_flag_key(void) {
     }
 }
 
-bool picket_swap_thread_flag(bool value) {
+enum { WRAPPER_FLAG = 1, ROLLBACK_FLAG = 2 };
+
+static bool swap_flag(uintptr_t flag, bool value) {
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, create_flag_key);
-    bool previous = pthread_getspecific(flag_key) != NULL;
+    uintptr_t flags = (uintptr_t)pthread_getspecific(flag_key);
+    bool previous = (flags & flag) != 0;
     if (previous != value) {
-        (void)pthread_setspecific(flag_key, value ? &flag_key : NULL);
+        (void)pthread_setspecific(flag_key, (void *)(flags ^ flag));
     }
     return previous;
 }
 
-static bool is_in_object(const void *address, const char *name) {
-    Dl_info location;
-    return dladdr(address, &location) != 0 && strstr(location.dli_fname, name) != NULL;
+bool picket_swap_thread_flag(bool value) { return swap_flag(WRAPPER_FLAG, value); }
+
+// In the hook, an explicit ROLLBACK has not restored autocommit mode yet.
+void picket_expect_retained_lock(sqlite3 *connection, const abi_function *slots) {
+    swap_flag(ROLLBACK_FLAG, ((int (*)(sqlite3 *))slots[SLOT_get_autocommit])(connection));
+}
+
+// The first event after the rollback can be that of a virtual table's statement within the commit,
+// so the flag lasts while another statement of the connection is executing.
+void picket_check_retained_lock(const abi_function *slots, void *statement) {
+    if (!swap_flag(ROLLBACK_FLAG, false)) {
+        return;
+    }
+    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
+    sqlite3 *connection = picket_get_connection(slots, statement);
+    if (sqlite.txn_state(connection, NULL) != ABI_TXN_READ ||
+        !picket_has_database(connection, slots)) {
+        return;
+    }
+    for (void *other = NULL; (other = sqlite.next_stmt(connection, other)) != NULL;) {
+        if (sqlite.stmt_busy(other) && sqlite.sql(other) != NULL &&
+            !picket_has_unread_row(slots, other)) {
+            swap_flag(ROLLBACK_FLAG, true);
+            return;
+        }
+    }
+    picket_release_retained_lock(&sqlite, connection);
 }
 
 void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, unsigned mask,
@@ -173,56 +172,4 @@ void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, u
 
 sqlite3 *picket_get_connection(const abi_function *slots, void *statement) {
     return ((sqlite3 * (*)(void *)) slots[SLOT_db_handle])(statement);
-}
-
-static bool is_node_host;
-
-// Python's wrappers set their hook when they see a connection.
-static void set_hooks(sqlite3 *connection, const abi_function *slots) {
-    if (is_node_host) {
-        picket_watch_node_connection(connection, slots);
-    } else if (picket_is_shell()) {
-        picket_watch_shell_commits(connection, slots);
-    } else if (picket_is_php_host()) {
-        picket_watch_php_connection(connection, slots);
-    } else if (picket_is_java_host()) {
-        picket_watch_java_connection(connection, slots);
-    } else if (picket_is_ruby_host()) {
-        picket_set_rollback_hook(connection, slots, picket_handle_ruby_rollback);
-    }
-}
-
-// A connection that is older than the load gets a Picket database only through ATTACH.
-static void watch_attachment(sqlite3 *connection, const abi_routines *routines) {
-    const abi_function *slots = picket_find_copy(routines->exec);
-    if (picket_find_caller(slots[SLOT_step]) != NULL) {
-        set_hooks(connection, slots);
-    }
-}
-
-__attribute__((constructor)) static void detect_host(void) {
-    is_node_host = dlsym(RTLD_DEFAULT, "node_module_register") != NULL;
-    // sqlite-jdbc records the transaction itself, and never calls sqlite3_get_autocommit.
-    picket_host_assumes_transaction = picket_is_java_host() ? picket_has_java_transaction : NULL;
-}
-
-void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots) {
-    set_hooks(connection, slots);
-    picket_record_new_handle(connection, slots);
-    // Within sqlite3.connect the GIL is safe to take: no other thread has the connection yet.
-    if (picket_is_wrapping_pending() &&
-        is_in_object(picket_find_external_caller(slots), "/_sqlite3.")) {
-        picket_finish_wrapping();
-    }
-}
-
-void picket_watch_loader(sqlite3 *connection, const abi_function *slots) {
-    if (is_node_host || picket_is_php_host() || picket_detect_shell(connection, slots)) {
-        picket_notify_connection = watch_attachment;
-    }
-    set_hooks(connection, slots);
-    picket_wrap_ruby_methods();
-    if (dlsym(RTLD_DEFAULT, "Py_IsInitialized") != NULL) {
-        picket_wrap_python_methods(picket_find_caller(slots[SLOT_step]) != NULL);
-    }
 }

@@ -8,6 +8,14 @@
 
 #define DROPPED_COMMIT_MESSAGE "the commit of the statement has failed"
 
+// Initializes a field of abi_routines from the variable slots.
+#define LOAD_FIELD(result, name, parameters) .name = (result(*) parameters)slots[SLOT_##name],
+
+typedef void sql_function(void *context, int argument_count, void **arguments);
+typedef int create_function_routine(sqlite3 *, const char *name, int argument_count, int encoding,
+                                    void *user_data, sql_function *, void *step, void *final,
+                                    void (*destroy)(void *));
+
 #pragma GCC visibility push(hidden)
 
 // Reports whether a database of connection is on Picket.
@@ -41,12 +49,9 @@ bool picket_is_ending_statement(const abi_function *slots);
 // sqlite3_reset or sqlite3_finalize.
 bool picket_is_dropped_commit(sqlite3 *connection, const abi_function *slots);
 
-// Rolls back the open transaction of connection, if that has a Picket database. Its user has gone.
-// Returns false if the rollback fails.
-bool picket_end_abandoned_transaction(sqlite3 *connection, const abi_function *slots);
-
-// Is for the profile event of statement. It calls picket_release_retained_lock if that may have
-// committed.
+// The first is for a rollback hook, and the second for the profile event of statement. After a
+// rollback, that calls picket_release_retained_lock.
+void picket_expect_retained_lock(sqlite3 *connection, const abi_function *slots);
 void picket_check_retained_lock(const abi_function *slots, void *statement);
 
 // Sets a flag of this thread, by which a hook signals a wrapper, and returns its previous value.
@@ -61,13 +66,6 @@ sqlite3 *picket_get_connection(const abi_function *slots, void *statement);
 // effect if SQLite is built without tracing.
 void picket_set_trace_callback(sqlite3 *connection, const abi_function *slots, unsigned mask,
                                abi_trace_callback callback);
-
-// Prepares a new connection, if the host is a known one. In Python it may
-// take the GIL, so only the automatic extension may call it.
-void picket_watch_rollbacks(sqlite3 *connection, const abi_function *slots);
-
-// Prepares the host, and the connection that is loading the extension.
-void picket_watch_loader(sqlite3 *connection, const abi_function *slots);
 
 #pragma GCC visibility pop
 

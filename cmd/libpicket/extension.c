@@ -5,6 +5,7 @@
 #include "caller.h"
 #include "connection.h"
 #include "connector.h"
+#include "host_detection.h"
 #include "register.h"
 #include "runtime.h"
 

@@ -5,14 +5,10 @@
 #include "java.h"
 
 #include "caller.h"
-#include "connection.h"
 #include "connector.h"
 #include "failure.h"
 #include "host.h"
-#include "java_batch.h"
-#include "java_pool.h"
 #include "jni_calls.h"
-#include "revoked_write.h"
 #include "statement_kind.h"
 
 bool picket_is_java_host(void) { return FIND_HOST_SYMBOL("JNI_GetCreatedJavaVMs") != NULL; }
@@ -111,7 +107,6 @@ static bool is_within_method(jni_interface environment, const char *name) {
     return false;
 }
 
-// In autocommit mode, sqlite-jdbc follows each finished statement with a BEGIN and a COMMIT.
 static bool is_ensuring_autocommit(jni_interface environment, void *config, void *frame) {
     return is_within_method(environment, "ensureAutoCommit");
 }
@@ -134,9 +129,10 @@ int picket_replace_failed_begin(const abi_function *slots, void *statement, int 
         return code;
     }
     (void)sqlite.reset(statement); // SQLITE_BUSY leaves it active.
-    // java_pool.c takes this text for the connector's own.
     return sqlite.exec(connection, "begin;", NULL, NULL, NULL) == ABI_OK ? ABI_DONE : code;
 }
+
+bool picket_is_ensuring_autocommit(void) { return visit_connection_config(is_ensuring_autocommit); }
 
 static void throw_dropped_commit(void) {
     jni_interface environment = get_environment();
@@ -152,31 +148,17 @@ static int handle_statement_end(unsigned event, void *context, void *statement, 
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     picket_statement_kind failed_kind =
         sqlite.get_autocommit(connection) ? STATEMENT_BEGIN : STATEMENT_COMMIT;
-    if (picket_take_revoked_write(statement)) {
-        throw_dropped_commit();
-    } else if (picket_classify_statement(sqlite.sql(statement)) == failed_kind &&
-               picket_has_database(connection, slots) &&
-               !visit_connection_config(undo_mode_change) && failed_kind == STATEMENT_COMMIT &&
-               visit_connection_config(is_ensuring_autocommit)) {
-        picket_revoke_pending_writes(connection, slots); // One of them has prevented the COMMIT.
+    if (picket_classify_statement(sqlite.sql(statement)) == failed_kind &&
+        picket_has_database(connection, slots)) {
+        (void)visit_connection_config(undo_mode_change);
     }
     picket_check_retained_lock(slots, statement);
-    picket_record_borrower(slots, statement);
-    return 0;
-}
-
-// sqlite-jdbc removes the rollback hook before a close.
-static int handle_trace(unsigned event, void *context, void *object, void *duration) {
-    if (event != ABI_TRACE_CLOSE) {
-        return handle_statement_end(event, context, object, duration);
-    }
-    picket_forget_borrower(object); // Its proxy would keep the pool's class loader.
     return 0;
 }
 
 static void handle_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
-    picket_forget_borrower(connection);
+    picket_expect_retained_lock(connection, slots);
     picket_record_rollback(&(abi_routines){ABI_ROUTINES(LOAD_FIELD)}, connection);
     if (picket_is_dropped_commit(connection, slots)) {
         throw_dropped_commit();
@@ -184,8 +166,6 @@ static void handle_rollback(void *connection) {
 }
 
 void picket_watch_java_connection(sqlite3 *connection, const abi_function *slots) {
-    picket_forget_borrower(connection); // A closed connection may have had this address.
     picket_set_rollback_hook(connection, slots, handle_rollback);
-    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE | ABI_TRACE_CLOSE, handle_trace);
-    picket_wrap_java_batches(slots);
+    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, handle_statement_end);
 }

@@ -13,6 +13,10 @@ bool picket_is_java_host(void);
 // Reports whether the calling connection of sqlite-jdbc has left autocommit mode.
 bool picket_has_java_transaction(void);
 
+// Reports whether the caller is the BEGIN or the COMMIT with which sqlite-jdbc follows each
+// finished statement in autocommit mode.
+bool picket_is_ensuring_autocommit(void);
+
 // Returns the result that sqlite-jdbc gets for a step of statement that has failed with code.
 int picket_replace_failed_begin(const abi_function *slots, void *statement, int code);
 

@@ -9,10 +9,9 @@
 #include <stdlib.h>
 
 #include "caller.h"
-#include "connection.h"
 #include "connector.h"
-#include "failure.h"
 #include "host.h"
+#include "node_iterator.h"
 
 // Functions of V8 and Node.js. A Local or MaybeLocal is passed as a pointer, and NULL is empty.
 #define GET_ISOLATE "_ZN2v87Isolate13TryGetCurrentEv"
@@ -30,52 +29,6 @@
 
 #define BUILTIN_NAMESPACE "_ZN4node6sqlite" // Of node:sqlite.
 
-#define STATE_KEY "Symbol.for('picket.commits')"
-
-// Defines state, and countLoops, which makes state.loopCount the number of running for-of loops
-// over RETURNING rows. Unlike a caller of next(), such a loop always ends its iterator.
-// createLoopIterator forwards each call. A generator would drop a return() that precedes its first
-// next(), and would add a throw().
-#define SCRIPT_PROLOGUE                                                                            \
-    "if (!globalThis[" STATE_KEY "]) {"                                                            \
-    "  const value = { wrappers: new WeakSet(), loopCount: 0 };"                                   \
-    "  Object.defineProperty(globalThis, " STATE_KEY ", { value });"                               \
-    "}"                                                                                            \
-    "const state = globalThis[" STATE_KEY "];"                                                     \
-    "function createLoopIterator() {"                                                              \
-    "  let isCounted = false;"                                                                     \
-    "  const setCounted = (value) => {"                                                            \
-    "    state.loopCount += value - isCounted;"                                                    \
-    "    isCounted = value;"                                                                       \
-    "  };"                                                                                         \
-    "  const next = (...values) => {"                                                              \
-    "    let result;"                                                                              \
-    "    setCounted(true);"                                                                        \
-    "    try { return (result = this.next(...values)); }"                                          \
-    "    finally { setCounted(result?.done === false); }"                                          \
-    "  };"                                                                                         \
-    "  const end = (...values) => {"                                                               \
-    "    try { return this.return(...values); } finally { setCounted(false); }"                    \
-    "  };"                                                                                         \
-    "  const prototype = Object.getPrototypeOf(Object.getPrototypeOf([].values()));"               \
-    "  return { __proto__: prototype, next, return: this.return && end };"                         \
-    "}"                                                                                            \
-    "const countLoops = ({ prototype }, sourceKey) => {"                                           \
-    "  const { iterate } = prototype;"                                                             \
-    "  if (!iterate || state.wrappers.has(iterate)) return;"                                       \
-    "  const value = function (...values) {"                                                       \
-    "    const iterator = iterate.apply(this, values);"                                            \
-    "    if (/returning/i.test(this[sourceKey])) {"                                                \
-    "      Reflect.defineProperty(iterator, Symbol.iterator, { value: createLoopIterator });"      \
-    "    }"                                                                                        \
-    "    return iterator;"                                                                         \
-    "  };"                                                                                         \
-    "  state.wrappers.add(value);"                                                                 \
-    "  Reflect.defineProperty(prototype, 'iterate', { value });"                                   \
-    "};"
-static const char check_loop_script[] =
-    "try { globalThis[" STATE_KEY "].loopCount > 0; } catch { false; }";
-
 // Wraps the two methods of better-sqlite3 that drop the result, once for each addon in a thread. An
 // exception from the hook would not do: from Node.js 22 on, the calls of V8 that follow the reset
 // in an iterator's return() clear it. The addon's percent-encoded path precedes this script, whose
@@ -83,40 +36,52 @@ static const char check_loop_script[] =
 static const char wrap_addon_script[] =
     "try { (() => {" SCRIPT_PROLOGUE
     "  const { _cache } = process.getBuiltinModule?.('module') ?? process.mainModule.constructor;"
-    "  const { Statement, StatementIterator } = _cache[decodeURIComponent(path)].exports;"
-    "  countLoops(Statement, 'source');"
-    "  const methods = [[Statement, 'get'], [StatementIterator, 'return']];"
-    "  return methods.every(([{ prototype }, name]) => {"
-    "    const original = prototype[name];"
-    "    if (typeof original !== 'function') return false;"
-    "    if (state.wrappers.has(prototype)) return true;"
-    "    const value = function (...values) {"
-    "      state.hasFailed = false;"
-    "      const result = original.apply(this, values);"
-    "      if (!state.hasFailed) return result;"
-    "      state.hasFailed = false;"
-    "      throw Object.assign(new Error('EIO, " DROPPED_COMMIT_MESSAGE
+    "  const { Database, Statement, StatementIterator } = _cache[decodeURIComponent(path)].exports;"
+    "  if (!Statement.prototype.get || !StatementIterator.prototype.return) return false;"
+    "  if (!markWrapped(Statement.prototype)) return true;"
+    "  wrapStatements(Statement.prototype, (self) => self.database, (self) => self.source);"
+    "  wrapCall(Database.prototype, 'exec', (database) => database, (database, sql) => sql);"
+    "  const checkCommit = (original) => function (...values) {"
+    "    state.hasFailed = false;"
+    "    const result = original.apply(this, values);"
+    "    if (!state.hasFailed) return result;"
+    "    state.hasFailed = false;"
+    "    throw Object.assign(new Error('EIO, " DROPPED_COMMIT_MESSAGE
     "'), { errno: 5, code: 'EIO' });"
-    "    };"
-    "    Object.defineProperty(prototype, name, { value });"
-    "    return state.wrappers.add(prototype);"
-    "  });"
+    "  };"
+    "  wrapMethod(Statement.prototype, 'get', checkCommit);"
+    "  wrapMethod(StatementIterator.prototype, 'return', checkCommit);"
+    "  return true;"
     "})(); } catch { false; }";
 static const char record_failure_script[] =
     "try { globalThis[" STATE_KEY "].hasFailed = true; } catch {}";
 
-// The Symbol.dispose method of node:sqlite discards every exception of close().
+// A statement of node:sqlite does not name its database, so Statement adds a private field to it.
+// The Symbol.dispose method discards every exception of close().
 static const char wrap_builtin_script[] =
     "try { (() => {" SCRIPT_PROLOGUE "  const sqlite = process.getBuiltinModule('node:sqlite');"
     "  const { DatabaseSync: { prototype }, StatementSync } = sqlite;"
-    "  countLoops(StatementSync, 'sourceSQL');"
-    "  const { close } = prototype, key = Symbol.for('picket.dispose');"
-    "  if (prototype[Symbol.dispose] && !prototype[key]) {"
-    "    Object.defineProperty(prototype, key, { value: true });"
-    "    prototype[Symbol.dispose] = function () {"
-    "      try { close.call(this); } catch (error) { if (error?.code === 'EIO') throw error; }"
-    "    };"
+    "  if (!markWrapped(prototype)) return;"
+    "  class Statement extends function (object) { return object; } {"
+    "    #database;"
+    "    constructor(object, database) { super(object); this.#database = database; }"
+    "    static getDatabase = (object) => #database in object ? object.#database : undefined;"
     "  }"
+    "  wrapStatements(StatementSync.prototype, Statement.getDatabase, (self) => self.sourceSQL);"
+    "  wrapCall(prototype, 'exec', (database) => database, (database, sql) => sql);"
+    "  wrapMethod(prototype, 'prepare', (original) => function (...values) {"
+    "    return new Statement(original.apply(this, values), this);"
+    "  });"
+    "  wrapMethod(prototype, 'createTagStore', (original) => function (...values) {"
+    "    const store = original.apply(this, values), getSQL = (self, parts) => parts.join('?');"
+    "    const methods = Object.getPrototypeOf(store);"
+    "    if (markWrapped(methods)) wrapStatements(methods, (self) => self.db, getSQL);"
+    "    return store;"
+    "  });"
+    "  const { close } = prototype;"
+    "  wrapMethod(prototype, Symbol.dispose, () => function () {"
+    "    try { close.call(this); } catch (error) { if (error?.code === 'EIO') throw error; }"
+    "  });"
     "})(); } catch {}";
 
 // Returns NULL outside a JavaScript thread.
@@ -244,38 +209,6 @@ static void handle_builtin_rollback(void *connection) {
     }
 }
 
-// A virtual table such as FTS5 runs its own statements in the commit of a reset.
-static bool is_in_loop_or_commit(const abi_function *slots) {
-    return picket_is_ending_statement(slots) ||
-           (get_isolate() != NULL && run_script(get_isolate(), check_loop_script));
-}
-
-// Outside a transaction, a write beside the unfinished iterator of another write would succeed
-// without its commit, and the program may never end that iterator. The interrupt rolls both back:
-// after a refusal alone, the end of a loop would commit the first write without the loop's own.
-// SQLite keeps the connection interrupted until the iterator has ended.
-static int refuse_deferred_write(unsigned event, void *context, void *statement, void *text) {
-    const abi_function *slots = context;
-    sqlite3 *connection = picket_get_connection(slots, statement);
-    abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-    if (event == ABI_TRACE_PROFILE) {
-        picket_check_retained_lock(slots, statement);
-        return 0;
-    }
-    // The VFS does not see the SQLITE_BUSY of an attached local file.
-    if (picket_reset_blocked_writes(&sqlite, connection, statement, text) &&
-        !sqlite.stmt_readonly(statement) && sqlite.get_autocommit(connection) &&
-        sqlite.txn_state(connection, NULL) == ABI_TXN_WRITE &&
-        picket_has_pending_write(connection, slots, picket_has_unread_row) &&
-        picket_has_writable_database(connection, slots) && !is_in_loop_or_commit(slots)) {
-        fputs("picket: a write beside the unfinished iterator of another write has rolled both "
-              "back, expected a transaction, a for-of loop or the end of that iterator\n",
-              stderr);
-        sqlite.interrupt(connection);
-    }
-    return 0;
-}
-
 // An addon contains its copy of SQLite, unless it was built to link one.
 void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots) {
     void *isolate = get_isolate();
@@ -290,7 +223,5 @@ void picket_watch_node_connection(sqlite3 *connection, const abi_function *slots
         run_script(isolate, wrap_builtin_script);
     }
     picket_set_rollback_hook(connection, slots, hook);
-    // The VFS also needs the second event to reset a blocked statement at the end of a cursor.
-    picket_set_trace_callback(connection, slots, ABI_TRACE_STMT | ABI_TRACE_PROFILE,
-                              refuse_deferred_write);
+    picket_add_node_functions(connection, slots);
 }

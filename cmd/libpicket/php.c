@@ -9,11 +9,9 @@
 #include <string.h>
 
 #include "caller.h"
-#include "connection.h"
 #include "connector.h"
 #include "failure.h"
 #include "host.h"
-#include "php_request.h"
 
 // These have the layout of PHP 8.
 typedef struct {
@@ -32,7 +30,8 @@ typedef struct {
     char text[];
 } php_string; // zend_string
 
-enum { TYPE_STRING = 6, TYPE_ARRAY = 7, TYPE_INFO_OBJECT = 0x308 }; // The last is IS_OBJECT_EX.
+enum { TYPE_STRING = 6, TYPE_ARRAY = 7, TYPE_OBJECT = 8 };
+enum { TYPE_INFO_OBJECT = 0x308 };                                           // IS_OBJECT_EX
 enum { SQL_STATE_INDEX, DRIVER_CODE_INDEX, MESSAGE_INDEX, ERROR_INFO_SIZE }; // Of errorInfo().
 
 typedef void internal_executor(php_frame *frame, php_value *result);
@@ -95,11 +94,11 @@ static bool is_in_fetch_all(void) { return is_in_statement_method("fetchAll"); }
 // A frame is valid only before its call: that of a Closure replaces the frame's object or clears
 // its function, and can free both.
 static void execute_and_check(php_frame *frame, php_value *result) {
-    if (!is_in_fetch_all()) {
+    if (!has_type(&frame->this_value, TYPE_OBJECT) || !is_in_fetch_all()) {
         next_executor(frame, result);
-        picket_swap_thread_flag(false);
         return;
     }
+    picket_swap_thread_flag(false);
     void *class = CALL_HOST(void *, "zend_get_executed_scope", (void))();
     php_value statement = {.pointer = frame->this_value.pointer, .type_info = TYPE_INFO_OBJECT};
     CALL_HOST(void, "zval_add_ref", (php_value *))(&statement);
@@ -113,26 +112,15 @@ static void execute_and_check(php_frame *frame, php_value *result) {
     frame->function = function;
 }
 
-// The thread's flag says that a statement of a Picket database has ended within a built-in method.
-static int handle_trace_event(unsigned event, void *context, void *statement, void *detail) {
-    const abi_function *slots = context;
-    sqlite3 *connection = picket_get_connection(slots, statement);
-    if (!picket_has_database(connection, slots)) {
-        return 0;
-    }
-    if (event == ABI_TRACE_PROFILE) {
-        picket_check_retained_lock(slots, statement);
-        picket_swap_thread_flag(true);
-    } else { // The VFS does not see the SQLITE_BUSY of an attached local file.
-        abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
-        (void)picket_reset_blocked_writes(&sqlite, connection, statement, detail);
-    }
+// The thread's flag says that a statement has ended on a connection with a Picket database.
+static int handle_statement_end(unsigned event, void *slots, void *statement, void *duration) {
+    picket_check_retained_lock(slots, statement);
+    picket_swap_thread_flag(true);
     return 0;
 }
 
 static void watch_statements(sqlite3 *connection, const abi_function *slots) {
-    picket_set_trace_callback(connection, slots, ABI_TRACE_STMT | ABI_TRACE_PROFILE,
-                              handle_trace_event);
+    picket_set_trace_callback(connection, slots, ABI_TRACE_PROFILE, handle_statement_end);
 }
 
 static void throw_error(const char *message) {
@@ -170,6 +158,7 @@ static int interrupt_execution(unsigned event, void *context, void *statement, v
 // of the script nothing can catch an exception, which would then unwind SQLite's frames.
 static void handle_rollback(void *connection) {
     const abi_function *slots = picket_find_copy(__builtin_return_address(0));
+    picket_expect_retained_lock(connection, slots);
     if (CALL_HOST(bool, "zend_is_executing", (void))() &&
         picket_is_dropped_commit(connection, slots)) {
         throw_error(DROPPED_COMMIT_MESSAGE);
@@ -227,5 +216,4 @@ void picket_watch_php_connection(sqlite3 *connection, const abi_function *slots)
     pthread_once(&once, install_executor);
     picket_set_rollback_hook(connection, slots, handle_rollback);
     watch_statements(connection, slots);
-    picket_watch_php_requests(connection, slots);
 }

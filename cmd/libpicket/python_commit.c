@@ -5,31 +5,17 @@
 #include "python_commit.h"
 
 #include <string.h>
-#include <strings.h>
 
 #include "python_connection.h"
 #include "python_lock.h"
 #include "python_object.h"
 #include "python_rows.h"
+#include "statement_kind.h"
 
 static const cursor_methods *_Atomic methods;
 
 void picket_set_cursor_methods(const cursor_methods *original_methods) {
     methods = original_methods;
-}
-
-// Returns the first keyword of the valid statement sql, with the text after it.
-static const char *find_first_keyword(const char *sql) {
-    while (*sql != '\0' && !((*sql >= 'A' && *sql <= 'Z') || (*sql >= 'a' && *sql <= 'z'))) {
-        const char *terminator = strncmp(sql, "--", 2) == 0   ? "\n"
-                                 : strncmp(sql, "/*", 2) == 0 ? "*/"
-                                                              : NULL;
-        const char *end = terminator == NULL ? NULL : strstr(sql + 2, terminator);
-        sql = terminator == NULL ? sql + 1
-              : end == NULL      ? strchr(sql, '\0')
-                                 : end + strlen(terminator);
-    }
-    return sql;
 }
 
 // A pragma table runs an inner statement. SQLite can count those of these two as writes.
@@ -48,12 +34,11 @@ const char *picket_get_text(void *sql) {
 
 bool picket_is_plain_query(void *sql) {
     const char *text = picket_get_text(sql);
-    return strncasecmp(find_first_keyword(text), "SELECT", strlen("SELECT")) == 0 &&
-           !names_pragma_table(text);
+    return picket_classify_statement(text) == STATEMENT_SELECT && !names_pragma_table(text);
 }
 
 bool picket_is_empty_statement(void *sql) {
-    return *find_first_keyword(picket_get_text(sql)) == '\0';
+    return picket_classify_statement(picket_get_text(sql)) == STATEMENT_EMPTY;
 }
 
 static bool can_defer_commit(void *cursor) {

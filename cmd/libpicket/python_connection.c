@@ -10,7 +10,6 @@
 #include <unistd.h>
 
 #include "caller.h"
-#include "connection.h"
 #include "connector.h"
 #include "failure.h"
 #include "python_lock.h"

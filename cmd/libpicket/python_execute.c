@@ -2,7 +2,6 @@
 #include "python_execute.h"
 
 #include "python_commit.h"
-#include "python_django.h"
 #include "python_lock.h"
 #include "python_object.h"
 #include "python_rows.h"
@@ -29,11 +28,45 @@ void *picket_check_hidden_rollback(void *result, void *connection) {
     return NULL;
 }
 
+// The owner's converter or adapter may be waiting for this thread, so the time that one owner
+// spends outside SQLite is limited. A long statement or commit does not count.
+static bool wait_for_lock(void *connection, lock_request *request) {
+    enum { MAX_POLL_COUNT = 300 };
+    uint64_t owner, previous_owner = 0;
+    int poll_count = 0;
+    while ((owner = picket_find_lock_conflict(connection)) != 0) {
+        poll_count = owner == previous_owner ? poll_count : 0;
+        previous_owner = owner;
+        if (poll_count == MAX_POLL_COUNT) {
+            picket_raise_sqlite_error(ABI_BUSY, "database is locked: another thread's statement on "
+                                                "this connection has spent 30 s in Python code");
+            return false;
+        }
+        poll_count += !picket_wait_for_wakeup(request) && picket_is_connection_idle(connection);
+    }
+    return true;
+}
+
+// Calls picket_request_lock, and waits if should_wait is true and connection has a Picket database.
+// Returns false with an exception.
+static bool lock_connection(void *connection, bool should_wait, const char *sql) {
+    lock_request *request = picket_request_lock(connection, picket_get_handle(connection), sql);
+    // Once Python is exiting, a daemon thread never releases its lock.
+    if (request == NULL || !should_wait || picket_find_lock_conflict(connection) == 0 ||
+        !CALL_HOST(int, "Py_IsInitialized", (void))() ||
+        picket_watch_connection(connection) == CONNECTION_UNWATCHED) {
+        return request != NULL;
+    }
+    callback_state state = picket_get_callback_state(connection);
+    return state == CALLBACK_NONE ? wait_for_lock(connection, request)
+                                  : picket_overtake_owner(request, state == CALLBACK_BESIDE_WRITE);
+}
+
 static bool begin_write(void *connection, bool should_wait, const char *sql,
                         python_call *outer_call) {
     sqlite3 *handle = picket_get_handle(connection);
     *outer_call = handle == NULL ? picket_suspend_call() : picket_begin_call(handle);
-    bool is_locked = picket_lock_connection(connection, should_wait, sql);
+    bool is_locked = lock_connection(connection, should_wait, sql);
     if (is_locked && should_wait) {
         picket_record_earlier_write(connection);
     }
@@ -53,8 +86,7 @@ static bool check_unreported_failure(void *connection) {
 }
 
 bool picket_begin_statement(void *connection, const char *sql, python_call *outer_call) {
-    if (!begin_write(connection, true, sql, outer_call) ||
-        !picket_record_django_owner(connection, sql)) {
+    if (!begin_write(connection, true, sql, outer_call)) {
         return false;
     }
     picket_announce_python_statement(connection, sql);
@@ -204,7 +236,7 @@ static void *get_next_parameters(void *state, void *unused) {
     const char *sql = picket_get_text(get_list_item(state, SQL_INDEX));
     bool can_unlock = picket_watch_connection(connection) != CONNECTION_COMMIT_DEFERRED;
     if (can_unlock && picket_unlock_connection(connection) != ABI_OK) {
-        picket_lock_connection(connection, true, sql);
+        lock_connection(connection, true, sql);
         picket_raise_sqlite_error(ABI_IOERR, NULL);
         return NULL;
     }
@@ -218,7 +250,7 @@ static void *get_next_parameters(void *state, void *unused) {
     }
     picket_end_call(call);
     // Even without parameters: another thread may be running the same cached statement.
-    if (can_unlock && !picket_lock_connection(connection, true, sql)) {
+    if (can_unlock && !lock_connection(connection, true, sql)) {
         release_object(parameters);
         return NULL;
     }

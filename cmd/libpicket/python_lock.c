@@ -10,10 +10,9 @@
 #include <sys/queue.h>
 #include <time.h>
 
-#include "python_connection.h"
 #include "python_object.h"
 
-typedef struct lock_request {
+struct lock_request {
     void *connection;
     sqlite3 *handle;
     const char *sql;
@@ -22,7 +21,7 @@ typedef struct lock_request {
     uint64_t sequence_number;
     sem_t wakeup;
     TAILQ_ENTRY(lock_request) link;
-} lock_request;
+};
 
 // A hash table by connection. The first request for a connection holds its lock.
 static TAILQ_HEAD(request_queue, lock_request) queues[1021];
@@ -65,8 +64,7 @@ static lock_request *find_latest_request(void *connection) {
     return latest;
 }
 
-// Returns the sequence number of the request with which another thread holds the lock, or 0.
-static uint64_t find_conflict(void *connection) {
+uint64_t picket_find_lock_conflict(void *connection) {
     pthread_mutex_lock(&queue_mutex);
     lock_request *owner = find_owner(connection);
     uint64_t sequence_number =
@@ -75,10 +73,9 @@ static uint64_t find_conflict(void *connection) {
     return sequence_number;
 }
 
-enum { POLL_NANOSECONDS = 100000000, NANOSECONDS_PER_SECOND = 1000000000, MAX_POLL_COUNT = 300 };
+enum { POLL_NANOSECONDS = 100000000, NANOSECONDS_PER_SECOND = 1000000000 };
 
-// Returns false after POLL_NANOSECONDS without a wakeup.
-static bool wait_for_wakeup(lock_request *request) {
+bool picket_wait_for_wakeup(lock_request *request) {
     struct timespec deadline;
     clock_gettime(CLOCK_REALTIME, &deadline);
     deadline.tv_nsec += POLL_NANOSECONDS;
@@ -88,24 +85,6 @@ static bool wait_for_wakeup(lock_request *request) {
     bool is_woken = sem_timedwait(&request->wakeup, &deadline) == 0;
     restore_gil(thread_state);
     return is_woken;
-}
-
-// The owner's converter or adapter may be waiting for this thread, so the time that one owner
-// spends outside SQLite is limited. A long statement or commit does not count.
-static bool wait_for_lock(lock_request *request) {
-    uint64_t owner, previous_owner = 0;
-    int poll_count = 0;
-    while ((owner = find_conflict(request->connection)) != 0) {
-        poll_count = owner == previous_owner ? poll_count : 0;
-        previous_owner = owner;
-        if (poll_count == MAX_POLL_COUNT) {
-            picket_raise_sqlite_error(ABI_BUSY, "database is locked: another thread's statement on "
-                                                "this connection has spent 30 s in Python code");
-            return false;
-        }
-        poll_count += !wait_for_wakeup(request) && picket_is_connection_idle(request->connection);
-    }
-    return true;
 }
 
 // Python caches one statement for each text, and the owner may have bound its parameters. The
@@ -124,11 +103,11 @@ static bool shares_statement(lock_request *request, lock_request *owner) {
 
 // A callback must not wait for the owner, which needs SQLite's mutex to finish. For the same reason
 // the owner runs no statement until the callback has returned, so request can go first.
-static bool overtake_owner(lock_request *request, callback_state state) {
+bool picket_overtake_owner(lock_request *request, bool has_unfinished_write) {
     pthread_mutex_lock(&queue_mutex);
     lock_request *owner = find_owner(request->connection);
     bool is_granted = pthread_equal(owner->thread, request->thread);
-    if (!is_granted && state == CALLBACK_WITHOUT_WRITE && !shares_statement(request, owner)) {
+    if (!is_granted && !has_unfinished_write && !shares_statement(request, owner)) {
         is_granted = true;
         TAILQ_REMOVE(get_queue(request->connection), request, link);
         TAILQ_INSERT_BEFORE(owner, request, link);
@@ -142,29 +121,20 @@ static bool overtake_owner(lock_request *request, callback_state state) {
     return is_granted;
 }
 
-bool picket_lock_connection(void *connection, bool should_wait, const char *sql) {
+lock_request *picket_request_lock(void *connection, sqlite3 *handle, const char *sql) {
     lock_request *request = malloc(sizeof *request);
     if (request == NULL) {
         CALL_HOST(void *, "PyErr_NoMemory", (void))();
-        return false;
+        return NULL;
     }
-    *request = (lock_request){.connection = connection,
-                              .handle = picket_get_handle(connection),
-                              .sql = sql,
-                              .thread = pthread_self()};
+    *request = (lock_request){
+        .connection = connection, .handle = handle, .sql = sql, .thread = pthread_self()};
     sem_init(&request->wakeup, 0, 0);
     pthread_mutex_lock(&queue_mutex);
     request->sequence_number = ++request_count;
     TAILQ_INSERT_TAIL(get_queue(connection), request, link);
-    bool is_owner = pthread_equal(find_owner(connection)->thread, request->thread);
     pthread_mutex_unlock(&queue_mutex);
-    // Once Python is exiting, a daemon thread never releases its lock.
-    if (is_owner || !should_wait || !CALL_HOST(int, "Py_IsInitialized", (void))() ||
-        picket_watch_connection(connection) == CONNECTION_UNWATCHED) {
-        return true;
-    }
-    callback_state state = picket_get_callback_state(connection);
-    return state == CALLBACK_NONE ? wait_for_lock(request) : overtake_owner(request, state);
+    return request;
 }
 
 int picket_unlock_connection(void *connection) {

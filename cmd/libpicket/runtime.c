@@ -36,8 +36,6 @@ typedef struct {
     _Alignas(max_align_t) char bytes[32];
 } start_record;
 
-__thread bool picket_is_runtime_thread;
-
 static _Atomic bool is_started;
 static _Atomic pid_t starter_process_id;
 static thread_routine *initialize_runtime; // Of the runtime's first thread.

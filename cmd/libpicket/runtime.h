@@ -11,7 +11,6 @@
 #pragma GCC visibility push(hidden)
 
 // runtime.c
-extern __thread bool picket_is_runtime_thread __attribute__((tls_model("initial-exec")));
 // Starts the Go runtime unless it has started. Returns NULL, or the reason for a failure.
 const char *picket_start_runtime(void);
 // Returns NULL, or the reason why picket_start_runtime would find too little address space.
@@ -21,6 +20,7 @@ const char *picket_check_address_space(void);
 void picket_prepare_for_fork(void);
 
 // signals.c
+extern __thread bool picket_is_runtime_thread __attribute__((tls_model("initial-exec")));
 void picket_isolate_thread(void);
 void picket_install_fault_handler(void);
 

@@ -12,6 +12,8 @@
 
 #include "runtime.h"
 
+__thread bool picket_is_runtime_thread;
+
 // The signal with which glibc applies setuid to every thread. A host can neither handle nor block
 // it, and glibc has installed its handler once a second thread exists.
 enum { SETXID_SIGNAL = 33 };

@@ -1,7 +1,6 @@
 package sqlite_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
@@ -93,12 +92,6 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 				require.Equal(t, "EIO", code, method)
 			}
 		}
-		var violation error
-		if codes["besideLoop"] != "9" {
-			require.Equal(t, "0", codes["besideLoop"])
-			violation = errors.New("the write has returned before its commit")
-		}
-		knownbug.ExpectFailure(t, "a suspended loop of Node.js permits a deferred write on another connection", violation)
 	})
 	t.Run("APSW", func(t *testing.T) {
 		codes := runScript(t, requirePythonWithAPSW(t), "apsw_commits.py")
@@ -108,31 +101,17 @@ func TestOtherConnectorsReportFailedCommits(t *testing.T) {
 	expectStored(cluster, "refused", countItems, "0")
 }
 
-// The first iterator ends without its loop's iterator, so that loop counts as running.
-const nodeStaleLoopScript = `const { DatabaseSync } = require('node:sqlite');
-new DatabaseSync(':memory:', { allowExtension: true }).loadExtension(process.argv[1]);
-const database = new DatabaseSync('file:orders?vfs=picket');
-database.exec('CREATE TABLE item(value); INSERT INTO item VALUES (1), (1)');
-const statement = database.prepare('UPDATE item SET value = 1 RETURNING value');
-const first = statement.iterate();
-first[Symbol.iterator]().next();
-first.return();
-const second = statement.iterate();
-second.next();
-let result = 'accepted';
-try { database.exec('INSERT INTO item VALUES (2)'); } catch { result = 'refused'; }
-require('node:fs').writeSync(1, result);
-process.exit();`
-
-func TestKnownBugNodeDefersWriteAfterStaleLoop(t *testing.T) {
+func TestNodeRefusesOnlyWritesThatMayNeverCommit(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, "--monitors", "1")
-	result := runCommand(t, cluster.NewCommand(requireNodeWithSQLite(t), "--no-warnings", "-e", nodeStaleLoopScript, harness.BuildExtension(t)))
-	expectStored(cluster, "orders", countItems, "2")
-	var violation error
-	if result != "refused" {
-		require.Equal(t, "accepted", result)
-		violation = errors.New("the write has returned without a commit")
+	for name, test := range map[string]struct{ nodePath, module string }{
+		"builtin-22":        {requireNodeWithSQLite(t), "node:sqlite"},
+		"builtin-26":        {requireInstalledPath(t, "bin/node26/bin/node"), "node:sqlite"},
+		"better-sqlite3-12": {harness.RequireTool(t, "node"), requireInstalledPath(t, "examples/node/node_modules/better-sqlite3")},
+		"better-sqlite3-13": {requireNodeWithSQLite(t), requireInstalledPath(t, "bin/better-sqlite3/node_modules/better-sqlite3")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithOutages(t, cluster, test.nodePath, getSourcePath("test/sqlite/testdata/iterators.js"), harness.BuildExtension(t), test.module, "file:"+name+"?vfs=picket")
+		})
 	}
-	knownbug.ExpectFailure(t, "Node.js accepts a write beside an unfinished one after a loop's iterator was dropped", violation)
 }

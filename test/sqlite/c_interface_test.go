@@ -23,7 +23,12 @@ type cConnection struct {
 
 func startCConnection(t *testing.T, cluster *harness.Cluster, programPath, name, parameters string, environment ...string) *cConnection {
 	t.Helper()
-	command := cluster.NewCommand(programPath, harness.BuildExtension(t), "file:"+name+"?vfs=picket&"+parameters)
+	return startCConnectionWithURI(t, cluster, programPath, "file:"+name+"?vfs=picket&"+parameters, environment...)
+}
+
+func startCConnectionWithURI(t *testing.T, cluster *harness.Cluster, programPath, uri string, environment ...string) *cConnection {
+	t.Helper()
+	command := cluster.NewCommand(programPath, harness.BuildExtension(t), uri)
 	command.Env, command.Stderr = append(command.Env, environment...), os.Stderr
 	input, err := command.StdinPipe()
 	require.NoError(t, err)

@@ -28,6 +28,8 @@ var failedTransactionCases = map[string]struct{ calls, stored string }{
 	"repeated savepoint":           {"SAVEPOINT a;1;!READ;-ROLLBACK TO a;-RELEASE a;SAVEPOINT a;2;RELEASE a", "2"},
 	"nested then commit":           {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TO a;SAVEPOINT b;-2;-BLOB;RELEASE b;-COMMIT;3", "3"},
 	"nested then rollback":         {"BEGIN;1;SAVEPOINT a;!READ;-RELEASE a;-2;?ROLLBACK;3", "3"},
+	"named rollback to":            {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TRANSACTION batch TO a;-2;ROLLBACK;3", "3"},
+	"named rollback":               {"BEGIN;1;!READ;ROLLBACK TRANSACTION today;2", "2"},
 	"nested then begin":            {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TRANSACTION TO a;BEGIN;2;COMMIT", "2"},
 	"nested fails again":           {"BEGIN;1;SAVEPOINT a;!READ;-ROLLBACK TO a;!READ;-2;ROLLBACK;3", "3"},
 	"write after release":          {"SAVEPOINT a;1;!RELEASE a;-BLOB;2", "2"},

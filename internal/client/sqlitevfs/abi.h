@@ -88,18 +88,17 @@ enum {
 
     ABI_TRACE_STMT = 1,
     ABI_TRACE_PROFILE = 2,
-    ABI_TRACE_CLOSE = 8,
     ABI_TXN_NONE = 0,
     ABI_TXN_READ = 1,
     ABI_TXN_WRITE = 2,
     ABI_UTF8 = 1,
+    ABI_DIRECTONLY = 0x80000,
 };
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
     SLOT_close = 16,
     SLOT_column_name = 30,
-    SLOT_complete = 41,
     SLOT_data_count = 48,
     SLOT_db_handle = 49,
     SLOT_errcode = 52,
@@ -114,11 +113,13 @@ enum {
     SLOT_mprintf = 69,
     SLOT_profile = 74,
     SLOT_reset = 77,
+    SLOT_result_int = 82,
     SLOT_result_text = 85,
     SLOT_rollback_hook = 90,
     SLOT_set_authorizer = 91,
     SLOT_step = 94,
     SLOT_update_hook = 100,
+    SLOT_value_text = 109,
     SLOT_prepare_v2 = 116,
     SLOT_blob_close = 122,
     SLOT_blob_open = 123,
@@ -129,6 +130,7 @@ enum {
     SLOT_open_v2 = 135,
     SLOT_vfs_find = 141,
     SLOT_vfs_register = 142,
+    SLOT_context_db_handle = 149,
     SLOT_db_config = 163,
     SLOT_limit = 151,
     SLOT_next_stmt = 152,

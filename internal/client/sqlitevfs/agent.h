@@ -38,12 +38,12 @@ typedef struct picket_session {
 
 // agent_start.c
 int picket_receive_packet(int socket, void *data, int capacity, int *descriptors, int count);
-bool picket_connect_agent(picket_session *session, int64_t deadline, char *error);
+int picket_connect_agent(picket_session *session, int64_t deadline, char *error);
 void picket_close_claim_file(void);
 void picket_present_renewal(picket_session *session);
 
 // agent_session.c
-picket_channel *picket_open_channel(const char *config_path, char *error);
+picket_channel *picket_open_channel(const char *config_path, int *code, char *error);
 void picket_mark_transaction(picket_channel *channel, bool has_wal);
 bool picket_may_use_session(picket_session *session);
 bool picket_map_database(picket_channel *channel, picket_shared_memory *memory);

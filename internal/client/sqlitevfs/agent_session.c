@@ -238,7 +238,7 @@ static picket_session *find_session_locked(const char *config_path, int64_t dead
 }
 
 // Releases the mutex meanwhile. The session joins the list first, for disconnect_child.
-static picket_session *connect_session_locked(const char *config_path, int64_t deadline,
+static picket_session *connect_session_locked(const char *config_path, int64_t deadline, int *code,
                                               char *error) {
     picket_session *session = sessions;
     if (session == NULL || session->is_connected || session->channel_count > 0) {
@@ -253,16 +253,18 @@ static picket_session *connect_session_locked(const char *config_path, int64_t d
     session->memory = NULL;
     STORE(sessions, session);
     pthread_mutex_unlock(&mutex);
-    bool is_connected = picket_connect_agent(session, deadline, error);
+    int connect_code = picket_connect_agent(session, deadline, error);
     pthread_mutex_lock(&mutex);
-    if (!(session->is_connected = is_connected)) {
+    if (!(session->is_connected = connect_code == ABI_OK)) {
+        *code = connect_code;
         disconnect_session(session);
     }
-    return is_connected ? session : NULL;
+    return session->is_connected ? session : NULL;
 }
 
-// config_path is a result of picket_find_shared_config. Returns NULL after a failure.
-picket_channel *picket_open_channel(const char *config_path, char *error) {
+// config_path is a result of picket_find_shared_config. A failure returns NULL, and sets *code.
+picket_channel *picket_open_channel(const char *config_path, int *code, char *error) {
+    *code = ABI_CANTOPEN;
     // The wait for other threads' attempts counts toward this one's timeout.
     int64_t deadline = picket_read_boot_time() + AGENT_TIMEOUT_SECONDS * INT64_C(1000000000);
     struct timespec wall_deadline;
@@ -278,11 +280,13 @@ picket_channel *picket_open_channel(const char *config_path, char *error) {
     }
     if (pthread_mutex_timedlock(&connect_mutex, &wall_deadline) != 0) {
         sprintf(error, "no answer from the agent within %d s", AGENT_TIMEOUT_SECONDS);
+        *code = ABI_IOERR;
         return NULL;
     }
     pthread_mutex_lock(&mutex);
     session = find_session_locked(config_path, 0);
-    session = session != NULL ? session : connect_session_locked(config_path, deadline, error);
+    session =
+        session != NULL ? session : connect_session_locked(config_path, deadline, code, error);
     channel = session != NULL ? allocate_channel_locked(session, error) : NULL;
     pthread_mutex_unlock(&mutex);
     pthread_mutex_unlock(&connect_mutex);

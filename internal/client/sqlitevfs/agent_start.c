@@ -23,7 +23,7 @@
 
 enum { MAX_ATTEMPT_COUNT = 5, CREDENTIAL_COUNT = 3 };
 enum { MIN_ANSWER_MILLISECONDS = 5000 };
-typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT } attempt_result;
+typedef enum { ATTEMPT_FAILED, ATTEMPT_SUCCEEDED, AGENT_ABSENT, AGENT_SILENT } attempt_result;
 
 #define FAIL(...) (snprintf(error, TEXT_CAPACITY, __VA_ARGS__), ATTEMPT_FAILED)
 
@@ -317,16 +317,18 @@ static attempt_result request_session(picket_session *session, const struct sock
         size = present_credentials(session, deadline, descriptors, error);
     }
     if (size <= 0) {
-        return size == 0 ? AGENT_ABSENT
-                         : FAIL("no answer from the agent at %s: %m", address->sun_path);
+        attempt_result result = errno == ETIMEDOUT ? AGENT_SILENT : ATTEMPT_FAILED;
+        (void)FAIL("no answer from the agent at %s: %m", address->sun_path);
+        return size == 0 ? AGENT_ABSENT : result;
     }
     memcpy(&session->reply, error, sizeof session->reply);
     session->clock_offset = session->reply.boot_time - send_time;
     return descriptors[0] < 0 ? ATTEMPT_FAILED : map_session(session, descriptors, error);
 }
 
-// After a failure too, the caller frees the descriptors and the mappings of session.
-bool picket_connect_agent(picket_session *session, int64_t deadline, char *error) {
+// After a failure too, the caller frees the descriptors and the mappings of session. An agent that
+// is unavailable gives SQLITE_IOERR, and an invalid setting SQLITE_CANTOPEN.
+int picket_connect_agent(picket_session *session, int64_t deadline, char *error) {
     struct sockaddr_un address = {.sun_family = AF_UNIX};
     const char *directory = getenv("PICKET_AGENT_DIRECTORY");
     const size_t max_size = sizeof address.sun_path - sizeof "/agent.socket";
@@ -335,21 +337,25 @@ bool picket_connect_agent(picket_session *session, int64_t deadline, char *error
     } else if (directory[0] == '/' && strlen(directory) <= max_size) {
         sprintf(address.sun_path, "%s/agent.socket", directory);
     } else {
-        return FAIL(
+        (void)FAIL(
             "PICKET_AGENT_DIRECTORY is \"%.200s\", expected an absolute path of at most %zu bytes",
             directory, max_size);
+        return ABI_CANTOPEN;
     }
     for (int attempt = 1;; attempt++) {
         attempt_result result = request_session(session, &address, deadline, error);
         if (result != AGENT_ABSENT) {
-            return result;
+            return result == ATTEMPT_SUCCEEDED ? ABI_OK
+                   : result == AGENT_SILENT    ? ABI_IOERR
+                                               : ABI_CANTOPEN;
         }
         close(__atomic_exchange_n(&session->socket, -1, __ATOMIC_SEQ_CST));
         if (attempt == MAX_ATTEMPT_COUNT) {
-            return FAIL("the agent exits at once: see the agent.log beside %s", address.sun_path);
+            (void)FAIL("the agent exits at once: see the agent.log beside %s", address.sun_path);
+            return ABI_IOERR;
         }
-        if (!start_agent(error)) {
-            return false;
+        if (!start_agent(error)) { // Its wait for an agent that accepts nothing outlasts deadline.
+            return picket_read_boot_time() >= deadline ? ABI_IOERR : ABI_CANTOPEN;
         }
         // The start has its own timeout, and may have waited for the exit of the previous agent.
         deadline =

@@ -59,17 +59,17 @@ static char *encode_uri(const picket_open_request *request, size_t *size) {
 }
 
 // No engine logs this error, and most hosts show only the result code.
-static int refuse_open(const picket_open_request *request, const char *cause) {
+static int refuse_open(const picket_open_request *request, int code, const char *cause) {
     const char *level = getenv("PICKET_LOG");
     if (!picket_are_calls_direct() && (level == NULL || strcasecmp(level, "off") != 0)) {
         dprintf(STDERR_FILENO, "picket: %s\n", cause);
     }
-    picket_report_agent_error(request->vfs, ABI_CANTOPEN, cause, strlen(cause) + 1);
+    picket_report_agent_error(request->vfs, code, cause, strlen(cause) + 1);
     if (request->cause != NULL) {
         free(*request->cause);
         *request->cause = strdup(cause);
     }
-    return ABI_CANTOPEN;
+    return code;
 }
 
 static int call_open(const picket_open_request *request, picket_attachment *result) {
@@ -94,8 +94,9 @@ static int call_open(const picket_open_request *request, picket_attachment *resu
     if (code == ABI_OK && result->channel != NULL &&
         !picket_map_database(result->channel, &result->memory)) {
         (void)CALL_ENGINE(request->vfs, OP_CLOSE, .channel = result->channel);
-        return refuse_open(request, "cannot map the database's memory: raise RLIMIT_NOFILE "
-                                    "(ulimit -n) or RLIMIT_AS (ulimit -v)");
+        return refuse_open(request, ABI_CANTOPEN,
+                           "cannot map the database's memory: raise RLIMIT_NOFILE "
+                           "(ulimit -n) or RLIMIT_AS (ulimit -v)");
     }
     return code;
 }
@@ -112,10 +113,12 @@ int picket_create_attachment(const picket_open_request *request, picket_attachme
     }
     for (session_retries retries = {0};;) {
         char error[TEXT_CAPACITY];
-        if ((result->channel = picket_open_channel(request->shared_config_path, error)) == NULL) {
-            return refuse_open(request, error);
+        int code;
+        if ((result->channel = picket_open_channel(request->shared_config_path, &code, error)) ==
+            NULL) {
+            return refuse_open(request, code, error);
         }
-        int code = call_open(request, result);
+        code = call_open(request, result);
         picket_session *session = result->channel->session;
         // A reopen keeps the file of an ended session, whose ownership the next agent needs.
         if (code == ABI_OK &&

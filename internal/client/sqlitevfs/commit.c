@@ -79,11 +79,12 @@ int picket_choose_wal_commit_mode(picket_file *file, bool may_allocate) {
 void picket_update_lock_passing(picket_file *file, bool is_commit) {
     bool has_gain =
         file->state->uses_group_commit || (is_commit && LOAD(file->shared->queue.length) != 0);
-    __atomic_store_n(&file->state->claims.may_pass_lock,
-                     has_gain && file->connection != NULL && !file->is_exclusive &&
-                         picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL &&
-                         !(is_commit && file->wal == NULL && picket_has_second_statement(file)),
-                     __ATOMIC_RELEASE);
+    __atomic_store_n(
+        &file->state->claims.may_pass_lock,
+        has_gain && file->connection != NULL && !file->is_exclusive &&
+            picket_get_schema(file, FIRST_ATTACHED_INDEX) == NULL &&
+            !(is_commit && file->wal == NULL && picket_has_second_statement(file, INT32_MAX)),
+        __ATOMIC_RELEASE);
 }
 
 // A failed group changes the status before it ends the pending commits.
@@ -144,8 +145,9 @@ static int call_commit(picket_file *file, int mode) {
 // An error of the second phase lasts until the connection's statements have ended. So beside
 // another statement, the first phase applies the writes that a size limit may refuse.
 static bool must_check_growth(picket_file *file) {
+    enum { MAX_SEARCH_COUNT = 256 }; // A longer search would cost more than that call.
     return file->has_writes && file->written.end > picket_get_committed_size(file) &&
-           file->connection != NULL && picket_has_second_statement(file);
+           file->connection != NULL && picket_has_second_statement(file, MAX_SEARCH_COUNT);
 }
 
 // Handles the end of the first phase of a commit in a rollback mode, or the end of a rollback. The

@@ -24,7 +24,7 @@ static bool returns_counter(const abi_routines *sqlite, sqlite3_stmt *statement)
 static bool is_starting_write(picket_file *file) {
     abi_file *temporary = NULL;
     file->vfs->sqlite.file_control(*file->connection, "temp", ABI_FCNTL_FILE_POINTER, &temporary);
-    return temporary == NULL && !picket_has_second_statement(file) &&
+    return temporary == NULL && !picket_has_second_statement(file, INT32_MAX) &&
            picket_has_statement(file, picket_is_running_write);
 }
 

@@ -17,7 +17,6 @@ bool picket_is_database(const abi_file *file) { return file != NULL && file->pMe
 static int close_database(abi_file *base) {
     picket_file *file = (picket_file *)base;
     picket_remove_trace_hook(&file->attachment_hook);
-    picket_remove_trace_hook(&file->blocked.hook);
     picket_remove_trace_hook(&file->mode_hook);
     if (picket_is_forked(file->vfs)) {
         picket_forget_failed_transaction(file);

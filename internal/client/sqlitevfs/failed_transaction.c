@@ -177,31 +177,23 @@ void picket_record_transaction_failure(picket_file *file, int code) {
     file->failed_transaction.has_io_error |= code == ABI_IOERR;
 }
 
+// Connectors prepare each ROLLBACK anew, and the newest statement is the first.
+static bool is_in_new_rollback(const abi_routines *sqlite, sqlite3 *connection) {
+    sqlite3_stmt *newest = sqlite->next_stmt(connection, NULL);
+    return sqlite->stmt_busy(newest) &&
+           picket_classify_statement(sqlite->sql(newest)) == STATEMENT_ROLLBACK;
+}
+
 void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection) {
-    // The close of a connection rolls back without a statement.
-    if (picket_find_running_kinds(sqlite, connection) == 0) {
+    if (is_in_new_rollback(sqlite, connection)) {
         return;
     }
     picket_file *file;
     for (int index = 0; get_file(sqlite, connection, index, &file); index++) {
         if (file != NULL && file->connection != NULL) {
-            start_watch(file, true);
-            return;
-        }
-    }
-}
-
-void picket_abort_transaction(const abi_routines *sqlite, sqlite3 *connection) {
-    picket_file *file;
-    for (int index = 0; get_file(sqlite, connection, index, &file); index++) {
-        if (file != NULL && file->connection != NULL) {
-            (void)sqlite->exec(connection, "ROLLBACK; BEGIN", NULL, NULL, NULL);
-            start_watch(file, false);
-            picket_failed_transaction *failed = find_record(sqlite, connection);
-            if (failed != NULL) {
-                set_autocommit(failed, true);
-            } else {
-                (void)sqlite->exec(connection, "ROLLBACK", NULL, NULL, NULL);
+            // The close of a connection rolls back without a statement.
+            if (picket_find_running_kinds(sqlite, connection) != 0) {
+                start_watch(file, true);
             }
             return;
         }

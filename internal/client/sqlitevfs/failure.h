@@ -37,10 +37,6 @@ extern bool (*picket_host_assumes_transaction)(void);
 // connector that assumes a transaction needs the same rules after every other rollback by SQLite.
 void picket_record_rollback(const abi_routines *sqlite, sqlite3 *connection);
 
-// Rolls back the open transaction of a connection with a Picket database, as a failure would. The
-// program's ROLLBACK then succeeds, and its COMMIT fails. No statement may be running.
-void picket_abort_transaction(const abi_routines *sqlite, sqlite3 *connection);
-
 // Follows a change of the application's trace callback, under the mutex of connection.
 void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connection);
 
@@ -49,11 +45,6 @@ void picket_restore_failure_watch(const abi_routines *sqlite, sqlite3 *connectio
 // caller holds the mutex of connection.
 void picket_announce_statement(const abi_routines *sqlite, sqlite3 *connection, const char *sql,
                                bool requires_rollback);
-
-// Is for the trace event of current, with its text. Resets the statements that SQLITE_BUSY has left
-// active. Returns false if that must wait for a later statement.
-bool picket_reset_blocked_writes(const abi_routines *sqlite, sqlite3 *connection,
-                                 sqlite3_stmt *current, const char *text);
 
 // Runs a read of each database that has a read transaction. In autocommit mode, that ends those
 // transactions unless SQLite counts another reader.

@@ -71,16 +71,6 @@ typedef struct {
     bool is_in_own_statement;
 } picket_failed_transaction;
 
-// See blocked_write.c.
-typedef struct {
-    picket_trace_hook hook;
-    pthread_t thread;    // Of the refusal that has installed hook.
-    sqlite3_stmt *write; // It may be NULL or finalized, so only compare it.
-    int write_count;     // Of the writes without a row at its refusal.
-    int blob_count;      // Of the writable blobs at its refusal.
-    bool may_have_other_thread, is_in_own_statement;
-} picket_blocked_statement;
-
 // One database of a configuration with share=host.
 typedef struct picket_database_record {
     struct picket_database_record *next;
@@ -138,9 +128,8 @@ typedef struct picket_file {
     int queue_capacity;
     picket_write_filter written;
     picket_failed_transaction failed_transaction;
-    picket_trace_hook attachment_hook; // See late_attachment.c.
-    picket_trace_hook mode_hook;       // See locking_mode.c.
-    picket_blocked_statement blocked;
+    picket_trace_hook attachment_hook;          // See late_attachment.c.
+    picket_trace_hook mode_hook;                // See locking_mode.c.
     struct picket_serialization *serialization; // NULL except after sqlite3_serialize has started.
     struct picket_scan_report *scan_report;     // NULL unless the engine may be serving one.
 } picket_file;
@@ -272,14 +261,10 @@ int picket_restore_session(picket_file *file);
 // nested_failure.c
 bool picket_is_running_write(const abi_routines *sqlite, sqlite3_stmt *statement);
 bool picket_has_statement(picket_file *file, bool (*matches)(const abi_routines *, sqlite3_stmt *));
-bool picket_has_second_statement(picket_file *file);
+bool picket_has_second_statement(picket_file *file, int max_count);
 int picket_convert_failure(picket_file *file, int operation, int code);
 int picket_call_file(picket_file *file, picket_call *call);
 void picket_reset_virtual_tables(picket_file *file);
-
-// blocked_write.c
-int picket_watch_blocked_write(picket_file *file, int code);
-int picket_check_blocked_write(picket_file *file);
 
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,

@@ -113,7 +113,6 @@ static int raise_level(picket_file *file, int level) {
     }
     if (code == ABI_OK && previous_level == ABI_LOCK_SHARED && file->wal == NULL) {
         code = picket_check_failed_transaction(file);
-        code = code == ABI_OK ? picket_check_blocked_write(file) : code;
         code = code == ABI_OK ? picket_guard_local_files(file) : code;
         code = code == ABI_OK ? picket_check_lease(file) : code;
         code = code == ABI_OK ? picket_guard_provisional_reads(file) : code;
@@ -139,8 +138,6 @@ int picket_lock_database(abi_file *base, int level) {
         code = picket_restart_statement(file); // SQLite would stop locking the WAL index.
     }
     code = code == ABI_OK && level > file->requested_level ? raise_level(file, level) : code;
-    // In WAL mode, the exclusive lock is for the close, or for the end of that mode.
-    code = file->wal == NULL ? picket_watch_blocked_write(file, code) : code;
     return picket_record_lock_result(file, code);
 }
 

@@ -77,15 +77,18 @@ bool picket_has_statement(picket_file *file,
     return statement != NULL;
 }
 
-// Reports whether another statement is running beside the current one.
-bool picket_has_second_statement(picket_file *file) {
+// Reports whether another statement is running beside the current one. It assumes so if the
+// connection has more than max_count statements.
+bool picket_has_second_statement(picket_file *file, int max_count) {
     const abi_routines *sqlite = &file->vfs->sqlite;
-    int busy_count = 0;
+    int count = 0, busy_count = 0;
     for (sqlite3_stmt *statement = NULL;
          (statement = sqlite->next_stmt(*file->connection, statement)) != NULL;) {
-        busy_count += sqlite->stmt_busy(statement);
+        if ((busy_count += sqlite->stmt_busy(statement)) > 1 || ++count > max_count) {
+            return true;
+        }
     }
-    return busy_count > 1;
+    return false;
 }
 
 // The integrity check of SQLite 3.44 and 3.45 turns each error of a virtual table into a row.

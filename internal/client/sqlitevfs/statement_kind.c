@@ -1,13 +1,18 @@
-// Recognizes the statements that control a transaction.
+// Recognizes the statements that control a transaction, by the rules of SQLite's tokenize.c and
+// parse.y.
 #define _GNU_SOURCE
 #include "statement_kind.h"
 
 #include <stdbool.h>
 #include <string.h>
 
-static const char *skip_separators(const char *sql) {
+typedef struct {
+    const char *start, *end; // They are equal at the end of the text.
+} token;
+
+static const char *skip_spaces(const char *sql) {
     for (;;) {
-        sql += strspn(sql, " \t\n\v\f\r;");
+        sql += strspn(sql, " \t\n\v\f\r");
         if (strncmp(sql, "\xef\xbb\xbf", 3) == 0) { // A byte order mark.
             sql += 3;
         } else if (strncmp(sql, "--", 2) == 0) {
@@ -21,19 +26,63 @@ static const char *skip_separators(const char *sql) {
     }
 }
 
-// Returns the text after keyword, or NULL. keyword is in upper case. No locale applies.
-static const char *skip_keyword(const char *sql, const char *keyword) {
-    for (sql = skip_separators(sql); *keyword != '\0'; sql++, keyword++) {
-        if (*sql != *keyword && *sql != *keyword - 'A' + 'a') {
-            return NULL;
-        }
-    }
-    return sql;
+// No locale applies.
+static char convert_to_upper(char byte) {
+    return byte >= 'a' && byte <= 'z' ? byte - 'a' + 'A' : byte;
 }
 
+static bool is_identifier_byte(unsigned char byte) {
+    return (convert_to_upper(byte) >= 'A' && convert_to_upper(byte) <= 'Z') ||
+           (byte >= '0' && byte <= '9') || byte == '_' || byte == '$' || byte >= 0x80;
+}
+
+static bool is_quote(char byte) { return byte != '\0' && strchr("'\"`[", byte) != NULL; }
+
+// Returns the first word, quoted name or other byte of sql.
+static token read_token(const char *sql) {
+    const char *start = skip_spaces(sql), *end = start;
+    if (is_quote(*start)) {
+        do { // Except in brackets, a doubled quote continues the name.
+            end = strchrnul(end + 1, *start == '[' ? ']' : *start);
+            end += *end != '\0';
+        } while (*start != '[' && *end == *start);
+    } else {
+        while (is_identifier_byte(*end)) {
+            end++;
+        }
+        end += end == start && *end != '\0';
+    }
+    return (token){start, end};
+}
+
+// SQLite skips empty statements.
+static token read_first_token(const char *sql) {
+    token first = read_token(sql);
+    while (*first.start == ';') {
+        first = read_token(first.end);
+    }
+    return first;
+}
+
+// keyword is in upper case.
+static bool is_keyword(token word, const char *keyword) {
+    while (word.start < word.end && convert_to_upper(*word.start) == *keyword) {
+        word.start++;
+        keyword++;
+    }
+    return word.start == word.end && *keyword == '\0';
+}
+
+// The clause of a ROLLBACK is [TRANSACTION [name]] [TO [SAVEPOINT] name]. TO is a reserved word.
 static bool names_savepoint(const char *clause) {
-    const char *tail = skip_keyword(clause, "TRANSACTION");
-    return skip_keyword(tail != NULL ? tail : clause, "TO") != NULL;
+    token word = read_token(clause);
+    if (is_keyword(word, "TRANSACTION")) {
+        word = read_token(word.end);
+        if (*word.start != ';' && !is_keyword(word, "TO")) {
+            word = read_token(word.end);
+        }
+    }
+    return is_keyword(word, "TO");
 }
 
 picket_statement_kind picket_classify_statement(const char *sql) {
@@ -41,34 +90,41 @@ picket_statement_kind picket_classify_statement(const char *sql) {
         const char *keyword;
         picket_statement_kind kind;
     } prefixes[] = {
-        {"BEGIN", STATEMENT_BEGIN},         {"COMMIT", STATEMENT_COMMIT},
-        {"END", STATEMENT_COMMIT},          {"ROLLBACK", STATEMENT_ROLLBACK},
-        {"SAVEPOINT", STATEMENT_SAVEPOINT}, {"RELEASE", STATEMENT_RELEASE},
+        {"SELECT", STATEMENT_SELECT},
+        {"BEGIN", STATEMENT_BEGIN},
+        {"COMMIT", STATEMENT_COMMIT},
+        {"END", STATEMENT_COMMIT},
+        {"ROLLBACK", STATEMENT_ROLLBACK},
+        {"SAVEPOINT", STATEMENT_SAVEPOINT},
+        {"RELEASE", STATEMENT_RELEASE},
         {"VACUUM", STATEMENT_VACUUM},
+        {"", STATEMENT_EMPTY},
     };
-    for (size_t index = 0; sql != NULL && index < sizeof prefixes / sizeof *prefixes; index++) {
-        const char *tail = skip_keyword(sql, prefixes[index].keyword);
-        if (tail != NULL) {
+    if (sql == NULL) {
+        return STATEMENT_OTHER;
+    }
+    token first = read_first_token(sql);
+    for (size_t index = 0; index < sizeof prefixes / sizeof *prefixes; index++) {
+        if (is_keyword(first, prefixes[index].keyword)) {
             picket_statement_kind kind = prefixes[index].kind;
-            return kind == STATEMENT_ROLLBACK && names_savepoint(tail) ? STATEMENT_ROLLBACK_TO
-                                                                       : kind;
+            return kind == STATEMENT_ROLLBACK && names_savepoint(first.end) ? STATEMENT_ROLLBACK_TO
+                                                                            : kind;
         }
     }
     return STATEMENT_OTHER;
 }
 
 // SQLite accepts a name or a value in any kind of quotes.
-static const char *skip_word(const char *sql, const char *word) {
-    static const char quotes[] = "'\"`[]";
-    sql = skip_separators(sql);
-    sql = skip_keyword(sql + strspn(sql, quotes), word);
-    return sql == NULL ? NULL : skip_separators(sql + strspn(sql, quotes));
+static bool is_name(token word, const char *name) {
+    return is_keyword(is_quote(*word.start) ? (token){word.start + 1, word.end - 1} : word, name);
 }
 
 bool picket_is_unqualified_normal_mode(const char *sql) {
-    const char *name = sql != NULL ? skip_keyword(sql, "PRAGMA") : NULL;
-    const char *separator = name != NULL ? skip_word(name, "LOCKING_MODE") : NULL;
-    size_t length = separator != NULL ? strspn(separator, "=(") : 0;
-    const char *end = length > 0 ? skip_word(separator + length, "NORMAL") : NULL;
-    return end != NULL && (*end == '\0' || *end == ')');
+    token first = read_first_token(sql != NULL ? sql : "");
+    if (!is_keyword(first, "PRAGMA")) {
+        return false;
+    }
+    token name = read_token(first.end), separator = read_token(name.end);
+    return is_name(name, "LOCKING_MODE") && (*separator.start == '=' || *separator.start == '(') &&
+           is_name(read_token(separator.end + (*separator.end == '=')), "NORMAL"); // Or "==".
 }

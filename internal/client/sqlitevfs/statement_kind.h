@@ -5,6 +5,8 @@
 
 typedef enum {
     STATEMENT_OTHER,
+    STATEMENT_EMPTY,  // It has only spaces, comments and semicolons.
+    STATEMENT_SELECT, // It starts with that keyword.
     STATEMENT_BEGIN,
     STATEMENT_COMMIT,
     STATEMENT_ROLLBACK,

@@ -191,7 +191,7 @@ int picket_open_wal(picket_file *database, picket_wal *wal) {
     }
     if (code != ABI_OK) {
         picket_free_index(&index);
-        return picket_watch_blocked_write(database, code);
+        return code;
     }
     picket_write_index_header(&index, &database->state->snapshot);
     *wal = (picket_wal){.base.pMethods = &methods,

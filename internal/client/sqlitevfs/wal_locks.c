@@ -119,7 +119,6 @@ static int unlock_writer(picket_file *file) {
 static int lock_writer(picket_file *file) {
     file->wal->expected_number = 0;
     int code = picket_check_failed_transaction(file);
-    code = code == ABI_OK ? picket_check_blocked_write(file) : code;
     code = code == ABI_OK ? picket_guard_local_files(file) : code;
     if (code == ABI_OK && file->is_exclusive) {
         code = picket_hold_level(file, ABI_LOCK_EXCLUSIVE);
@@ -237,10 +236,6 @@ int picket_lock_index(abi_file *base, int first_slot, int slot_count, int flags)
         file->is_restarting = false;
         int code = flags & ABI_SHM_EXCLUSIVE ? lock_exclusive(file, slot) : lock_shared(file, slot);
         wal->held_slots |= code == ABI_OK ? mask : 0;
-        // SQLite continues without the other locks, or ends its statement.
-        if (flags & ABI_SHM_EXCLUSIVE ? slot == WRITE_SLOT : wal->held_slots == 0) {
-            code = picket_watch_blocked_write(file, code);
-        }
         return picket_record_lock_result(file, code);
     }
     if (!(wal->held_slots & mask)) {

@@ -37,4 +37,4 @@ while len(errors) < THREAD_COUNT and time.monotonic() < deadline:
             signal.pthread_kill(thread.ident, signal.SIGUSR1)
         thread.join(0.25)
 print(errors, flush=True)
-os._exit(len(errors) != THREAD_COUNT)
+os._exit([error.sqlite_errorcode & 0xFF for error in errors] != [sqlite3.SQLITE_IOERR] * THREAD_COUNT)

@@ -40,10 +40,14 @@ public class Outages {
         try (var connection = pool.getConnection()) {
             insertItem(connection, "autocommit");
         }
-        try (var statement = other.createStatement()) {
-            int rowCount = statement.executeUpdate("DELETE FROM item WHERE value = 'autocommit'");
-            if (rowCount != 1) {
-                throw new AssertionError(rowCount + " rows are stored, expected 1");
+        deleteItems(other, "autocommit", 1);
+    }
+
+    static void deleteItems(Connection connection, String value, int expectedCount) throws SQLException {
+        try (var statement = connection.createStatement()) {
+            int rowCount = statement.executeUpdate("DELETE FROM item WHERE value = '" + value + "'");
+            if (rowCount != expectedCount) {
+                throw new AssertionError(rowCount + " rows are stored, expected " + expectedCount);
             }
         }
     }
@@ -103,87 +107,39 @@ public class Outages {
         }
     }
 
-    // The connector's own COMMIT fails after a statement that has ended beside the rows of a write.
+    // The connector's own COMMIT would fail after a statement that has ended beside the rows of a write.
     static void checkStatementBesideUnreadRows(String url) throws Exception {
         try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
             pool.setJdbcUrl(url);
             pool.setMaximumPoolSize(1);
-            for (String sql : new String[] {"SELECT 1 WHERE 0", "INSERT INTO item(value) VALUES ('refused')"}) {
-                for (boolean readsAllRows : new boolean[] {true, false}) {
-                    try (var connection = pool.getConnection(); var write = connection.createStatement();
-                            var statement = connection.prepareStatement(sql)) {
-                        var rows = write.executeQuery("INSERT INTO item(value) VALUES ('failed') RETURNING id");
+            for (boolean readsAllRows : new boolean[] {true, false}) {
+                try (var connection = pool.getConnection(); var write = connection.createStatement();
+                        var statement = connection.createStatement()) {
+                    var rows = write.executeQuery("INSERT INTO item(value) VALUES ('returned') RETURNING id");
+                    rows.next();
+                    statement.execute("SELECT 1 WHERE 0");
+                    expectFailure(() -> statement.execute("INSERT INTO item(value) VALUES ('refused')"));
+                    if (readsAllRows) {
                         rows.next();
-                        expectFailure(statement::execute);
-                        expectFailure(readsAllRows ? rows::next : rows::close);
                     }
-                    checkAutocommitWrite(pool, other);
                 }
+                deleteItems(other, "returned", 1);
+                checkAutocommitWrite(pool, other);
             }
         }
     }
 
-    static void checkFailedBatches(String url) throws Exception {
-        try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
-            pool.setJdbcUrl(url);
-            pool.setMaximumPoolSize(1);
-            String insert = "INSERT INTO item VALUES (7, 'failed')";
-            for (String failure : new String[] {insert, "DELETE FROM missing"}) {
-                for (String recovery : new String[] {"none", "ROLLBACK", "COMMIT"}) {
-                    try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
-                        expectFailure(() -> statement.executeUpdate("BEGIN; " + insert + "; " + failure + "; COMMIT; -- done"));
-                        if (recovery.equals("ROLLBACK")) {
-                            statement.execute(recovery);
-                        } else if (recovery.equals("COMMIT")) {
-                            expectFailure(() -> statement.execute(recovery));
-                        }
-                    }
-                    checkAutocommitWrite(pool, other);
-                }
-            }
-            // The program continues a transaction that the batch does not both begin and commit.
-            for (String[] batches : new String[][] {{"BEGIN", insert + "; bad; COMMIT"}, {"SELECT 1", "BEGIN; " + insert + "; bad '; END'"}}) {
-                try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
-                    statement.executeUpdate(batches[0]);
-                    expectFailure(() -> statement.executeUpdate(batches[1]));
-                    expectFailure(() -> statement.executeUpdate(insert));
-                    statement.executeUpdate("DELETE FROM item WHERE id = 7; COMMIT");
-                }
-            }
-        }
-    }
-
-    // The loop makes the JVM compile the pool's methods.
+    // The next borrower continues a transaction that SQL has begun, as on a local file.
     static void checkAbandonedTransactions(String url) throws Exception {
         try (var other = DriverManager.getConnection(url); var pool = new HikariDataSource()) {
             pool.setJdbcUrl(url);
             pool.setMaximumPoolSize(1);
-            String insert = "INSERT INTO item VALUES (7, 'failed')";
-            for (int roundCount : new int[] {1, 300}) {
-                for (String[] statements : new String[][] {{"BEGIN", "bad"}, {"begin;", insert, insert}, {"SAVEPOINT batch", insert, "bad"}}) {
-                    for (int round = 0; round < roundCount; round++) {
-                        try (var connection = pool.getConnection(); var statement = connection.createStatement()) {
-                            for (String sql : statements) {
-                                statement.addBatch(sql);
-                            }
-                            expectFailure(statement::executeBatch);
-                        }
-                    }
-                    checkAutocommitWrite(pool, other);
-                }
-            }
-            runAsBorrower(pool, "begin;" + insert);
-            checkAutocommitWrite(pool, other);
-            runAsBorrower(pool, "SAVEPOINT batch; " + insert);
-            try (var connection = pool.getConnection()) {
-                connection.setAutoCommit(false);
-                insertItem(connection, "rolled back");
-                connection.rollback();
-            }
-            checkAutocommitWrite(pool, other);
-            // This program borrows the connection for each statement of its transaction.
-            for (String sql : new String[] {"BEGIN", insert, "SELECT 1", "ROLLBACK"}) {
-                runAsBorrower(pool, sql);
+            String insert = "INSERT INTO item(value) VALUES ('continued')";
+            for (Call call : new Call[] {() -> runAsBorrower(pool, "BEGIN; " + insert),
+                    () -> expectFailure(() -> runAsBorrower(pool, "BEGIN; " + insert + "; DELETE FROM missing; COMMIT"))}) {
+                call.run();
+                runAsBorrower(pool, insert + "; COMMIT");
+                deleteItems(other, "continued", 2);
             }
         }
     }
@@ -342,7 +298,6 @@ public class Outages {
             return;
         }
         checkAbandonedTransactions("jdbc:sqlite:" + arguments[1]);
-        checkFailedBatches("jdbc:sqlite:" + arguments[1]);
         checkFailedFinalCommit("jdbc:sqlite:" + arguments[1]);
         checkStatementBesideUnreadRows("jdbc:sqlite:" + arguments[1]);
         checkLockedBegin("jdbc:sqlite:" + arguments[1]);

@@ -39,7 +39,7 @@ public class Redeployment {
                     statement.executeUpdate("BEGIN; DELETE FROM item; DELETE FROM missing; COMMIT");
                     throw new AssertionError("the batch has succeeded, expected an SQLException");
                 } catch (SQLException expected) {
-                    statement.execute("INSERT INTO item(value) VALUES ('stored')"); // The wrapper has rolled back.
+                    statement.executeUpdate("ROLLBACK; INSERT INTO item(value) VALUES ('stored')");
                 }
             }
             closePoolInTransaction(loader, uri);

@@ -87,40 +87,6 @@ for (const method of Object.keys(writers)) {
   console.log(method, writeOnce("refused", method));
 }
 
-// The commit of the later write would wait for the end of the iterator.
-for (const name of ["accepted", "refused"]) {
-  const database = new DatabaseSync(`file:${name}?vfs=picket`);
-  const countItems = () => database.prepare("SELECT count(*) AS count FROM item").get().count;
-  const oldCount = countItems();
-  const iterator = startWrite(database.prepare(INSERT));
-  assert.throws(() => database.prepare("DELETE FROM item WHERE id = 0").run(), { errcode: 9 });
-  iterator.return();
-  assert.strictEqual(countItems(), oldCount);
-  database.close();
-}
-
-// This prints the code of that write beside a suspended loop of another connection.
-{
-  const [looping, writing] = ["accepted", "refused"].map((name) => new DatabaseSync(`file:${name}?vfs=picket`));
-  const query = looping.prepare("SELECT id AS returning_id FROM item");
-  const loop = query.iterate()[Symbol.iterator]();
-  loop.next();
-  const statement = writing.prepare(INSERT);
-  const iterator = startWrite(statement);
-  try {
-    writing.exec("DELETE FROM item WHERE id = 0");
-    console.log("besideLoop", 0);
-    assert.throws(() => iterator.return(), { code: "EIO" });
-  } catch (error) {
-    assert.strictEqual(error.errcode, 9);
-    console.log("besideLoop", error.errcode);
-    iterator.return();
-  }
-  loop.return();
-  looping.close();
-  writing.close();
-}
-
 const database = new DatabaseSync("file:accepted?vfs=picket");
 assert.strictEqual(database.prepare("SELECT count(*) AS count FROM item WHERE value = 'updated'").get().count, 2);
 // FTS5 runs statements in the commit.
