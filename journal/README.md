@@ -6,6 +6,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 
 - [Waiting for an absent node](absent-nodes.md)
 - [Access control](access-control.md)
+- [What a hook in the host may do](host-hooks.md)
 - [The agent's transport](agent-transport.md)
 - [Assumptions about SQLite, the kernel and etcd](assumptions.md)
 - [Block passes: how to find the changes, and how to lay out the bucket](backup.md)
