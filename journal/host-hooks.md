@@ -37,11 +37,11 @@ Two first attempts failed. The check's own query went through the wrappers, and 
 
 ## The classifier
 
-It matched prefixes, so it missed the name in `ROLLBACK TRANSACTION name TO savepoint`, and took the name `today` for `TO`. It now reads tokens. `TestDifferentialStatementKinds` compares it with SQLite's authorizer on a million generated texts, in three versions of SQLite.
+It matched prefixes, so it missed the name in `ROLLBACK TRANSACTION name TO savepoint`, and took the name `today` for `TO`. It now reads tokens. `TestDifferentialStatementKinds` compares it with SQLite's authorizer on 200,000 generated texts, in three versions of SQLite.
 
 ## What still departs from the rule
 
-- Python's `execute` runs a write with rows to its end, which commits earlier than a local file does. Without that, the commit would be in a destructor that cannot raise. Beside a cursor that it cannot finish, it refuses a write by rolling that write back.
+- Python's `execute` runs a write with rows to its end, which commits earlier than a local file does. Without that, the commit would be in a destructor that cannot raise. Beside a cursor that it cannot finish, it refuses a write by rolling that write back, together with that of a dropped blob, which `commit()` then reports.
 - `locking_mode.c`, `counters.c` and `pager.c` change fields of the `Pager`, and `trace_hook.c` restores the application's trace callback in place. The lease and group commit depend on them.
 - With `group_commit=1`, or while connections wait for a lock, the VFS visits the prepared statements once or a few times for each transaction. SQLite has no public count of the running ones.
 - An addon that is loaded with `process.dlopen` has no prototypes that the extension can reach, so it has lost the refusal, and the release of a retained lock.

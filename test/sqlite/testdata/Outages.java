@@ -119,6 +119,7 @@ public class Outages {
                     rows.next();
                     statement.execute("SELECT 1 WHERE 0");
                     expectFailure(() -> statement.execute("INSERT INTO item(value) VALUES ('refused')"));
+                    expectFailure(() -> statement.execute("INSERT INTO item(value) VALUES ('refused') RETURNING id"));
                     if (readsAllRows) {
                         rows.next();
                     }

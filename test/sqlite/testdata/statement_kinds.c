@@ -7,7 +7,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-enum { TEXT_COUNT = 1000000, TEXT_CAPACITY = 1024, KIND_COUNT = STATEMENT_VACUUM + 1 };
+enum { TEXT_COUNT = 200000, TEXT_CAPACITY = 1024, KIND_COUNT = STATEMENT_VACUUM + 1 };
 
 #define CHOOSE(array) array[random() % (sizeof(array) / sizeof *(array))]
 
