@@ -126,6 +126,9 @@ func (l *Log) checkSpaceLocked(size int, level priority) error {
 	if l.err != nil {
 		return l.err
 	}
+	if l.lacksHeadroom(level) {
+		return fmt.Errorf("%w: an overwrite of its files has found no space", ErrFull)
+	}
 	if level != priorityReserved && len(l.pending.data)+size > maxPendingSize {
 		channels.Notify(l.flushSignal)
 		return fmt.Errorf("%w: %d log bytes are waiting for a flush", ErrOverloaded, len(l.pending.data))

@@ -129,7 +129,7 @@ func (l *Log) writePending() (isDeferred bool) {
 	l.mutex.Unlock()
 
 	startTime := time.Now()
-	err := current.writeExtents()
+	err := l.writeExtents(current)
 	latency := time.Since(startTime)
 	if err != nil {
 		err = l.stopLog(fmt.Errorf("flush %d bytes at position %d of log %s: %w", len(current.data), current.start, l.pool.directory, err))
@@ -185,9 +185,9 @@ func (l *Log) beginFlushLocked() *batch {
 	return current
 }
 
-func (b *batch) writeExtents() error {
+func (l *Log) writeExtents(b *batch) error {
 	for _, part := range b.extents {
-		if _, err := part.file.WriteAt(part.data, part.offset); err != nil {
+		if err := l.overwriteExtent(part); err != nil {
 			return err
 		}
 	}

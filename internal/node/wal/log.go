@@ -125,6 +125,14 @@ type Log struct {
 	goroutines sync.WaitGroup
 	readCache  readCache
 
+	headroom headroom
+	// hasLostReserve is set from an overwrite that has found no space until the headroom is restored.
+	hasLostReserve atomic.Bool
+	// blockedWriteCount is the number of overwrites that wait for space.
+	blockedWriteCount atomic.Int32
+	// isRunning is set at the end of Open.
+	isRunning bool
+
 	mutex sync.Mutex
 	err   error
 	// segments are consecutive from firstSegment. The last ones are spare: prepared but not written yet.
@@ -232,7 +240,7 @@ func (l *Log) recordEnd() error {
 }
 
 func (l *Log) closeFiles() error {
-	err := l.manifests.close()
+	err := errors.Join(l.manifests.close(), l.headroom.close())
 	files := append(l.pool.takeFiles(len(l.pool.files)), l.pool.damagedFiles...)
 	files = append(files, l.pool.shrinkingFile)
 	for index := range l.segments {

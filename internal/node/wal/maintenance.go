@@ -124,6 +124,7 @@ func (l *Log) adaptSpareTarget() {
 
 // maintainSegments releases the dead segments, and prepares segments until there are enough or the disk is full.
 func (l *Log) maintainSegments() error {
+	l.restoreHeadroom()
 	for {
 		l.mutex.Lock()
 		isChanged := l.releaseSegmentsLocked()
@@ -136,7 +137,8 @@ func (l *Log) maintainSegments() error {
 		if err != nil {
 			return err
 		}
-		if missingCount > 0 && len(l.pool.files) == 0 {
+		// A new file would take the space that the headroom has freed.
+		if missingCount > 0 && len(l.pool.files) == 0 && !l.hasLostReserve.Load() {
 			// Without descriptors the log cannot grow either, so it counts as full until a retry succeeds.
 			if err = l.growPool(min(missingCount, maxCreatedFileCount), fileCount); disk.IsDescriptorShortage(err) {
 				l.options.Logger.Warn("the log has no descriptor for a new file: raise RLIMIT_NOFILE (ulimit -n)", "error", err)
@@ -146,7 +148,7 @@ func (l *Log) maintainSegments() error {
 		}
 		files := l.pool.takeFiles(max(missingCount, 0))
 		if !isChanged && len(files) == 0 {
-			l.setDiskFull(err != nil)
+			l.setDiskFull(err != nil || l.hasLostReserve.Load())
 			return nil
 		}
 		if err := l.saveManifest(files); err != nil {
@@ -241,7 +243,7 @@ func (l *Log) saveManifest(newFiles []segmentFile) error {
 	for _, file := range newFiles {
 		m.fileNumbers = append(m.fileNumbers, file.number)
 	}
-	writtenSize, err := l.manifests.writeCopies(m)
+	writtenSize, err := l.manifests.writeCopies(m, l.overwriteExtent)
 	if err != nil {
 		l.pool.files = append(l.pool.files, newFiles...)
 		return err

@@ -180,12 +180,12 @@ func (f *manifestFiles) reserveSpace(fileCount int) error {
 	return nil
 }
 
-func (f *manifestFiles) writeCopies(m *manifest) (writtenSize uint64, err error) {
+func (f *manifestFiles) writeCopies(m *manifest, write func(extent) error) (writtenSize uint64, err error) {
 	f.revision++
 	m.revision = f.revision
 	data := encodeManifest(m)
 	for _, file := range f.files {
-		if _, err := file.WriteAt(data, 0); err != nil {
+		if err := write(extent{file, 0, data}); err != nil {
 			return 0, fmt.Errorf("write manifest revision %d: %w", m.revision, err)
 		}
 	}

@@ -45,6 +45,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options, replay 
 	if err := l.recoverState(replay); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), l.closeFiles())
 	}
+	l.isRunning = true
 	l.goroutines.Go(l.runFlusher)
 	l.goroutines.Go(l.runMaintenance)
 	return l, nil
@@ -99,6 +100,9 @@ func (l *Log) loadManifest(hasSegmentFiles bool) error {
 	if !l.options.IsBulk {
 		l.pool.zeros = disk.AllocateAligned(int(min(zeroWriteSize, m.segmentSize)))
 		l.pool.pauseAfterWrite = func(startTime time.Time) { l.pauseAfterRequest(startTime, l.isGrowthUrgentLocked) }
+	}
+	if err := l.openHeadroom(); err != nil {
+		return err
 	}
 	for _, number := range m.fileNumbers {
 		file, err := l.pool.openFile(number)

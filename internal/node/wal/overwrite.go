@@ -120,6 +120,9 @@ func (l *Log) editPiece(start, end uint64, edit func(piece)) error {
 
 // writeErasedExtent stops the log after an I/O error, as a failed flush does.
 func (l *Log) writeErasedExtent(part extent) error {
+	if !l.isRunning {
+		return l.overwriteExtent(part) // Unlike an erasure, Open cannot be postponed.
+	}
 	if _, err := part.file.WriteAt(part.data, part.offset); durable.IsDiskFullError(err) {
 		return err
 	} else if err != nil {

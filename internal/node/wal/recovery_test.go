@@ -227,7 +227,7 @@ func TestOneManifestCopySurvivesTwoInterruptedSaves(t *testing.T) {
 				}
 				fileSystem, _ = memdisk.Injector{Stop: stop}.RunWithFault(fileSystem, faultIndexes[step], func() {
 					// Revisions differ in several sectors, so a torn copy is invalid.
-					_, _ = files.writeCopies(&manifest{fileNumbers: slices.Repeat([]uint64{uint64(step)}, 2000)})
+					_, _ = files.writeCopies(&manifest{fileNumbers: slices.Repeat([]uint64{uint64(step)}, 2000)}, (&Log{}).overwriteExtent)
 				})
 			}
 		}

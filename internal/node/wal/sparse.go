@@ -7,9 +7,9 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/durable"
 )
 
-// A sparse copy of the directory has lost the space of its segment files. A flush that finds no space stops the log, so no append is accepted into a hole.
+// A sparse copy of the directory has lost the space of its segment files. A flush that finds no space blocks the log, so no append is accepted into a hole.
 
-// restoreSpace allocates the holes of a file that has just been opened. On a full disk it leaves that to the appends.
+// restoreSpace allocates the holes and the shared blocks of a file that has just been opened. On a full disk it leaves that to the appends.
 func (f *segmentFile) restoreSpace(fileSize uint64) error {
 	err := f.Allocate(int64(fileSize))
 	if !durable.IsDiskFullError(err) {

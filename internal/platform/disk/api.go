@@ -57,6 +57,8 @@ type FileSystem interface {
 	GetSpace() (capacity, available uint64, err error)
 	// GetSectorSize returns the unit that the disk writes without touching adjacent bytes.
 	GetSectorSize() int
+	// CanShareBlocks reports whether a copy or a snapshot can share the blocks of a file, whose overwrites then need new space.
+	CanShareBlocks() bool
 	// OpenReadQueue returns a queue for reads of this tree's files. notify must not block; see ReadQueue.GetDescriptor.
 	OpenReadQueue(notify func()) ReadQueue
 }
@@ -77,7 +79,7 @@ type File interface {
 	// GetAllocatedSize returns the disk space of the file, which excludes its holes.
 	GetAllocatedSize() (int64, error)
 	Truncate(size int64) error
-	// Allocate extends the file to at least size bytes, and reserves disk space for all of them.
+	// Allocate extends the file to at least size bytes, and reserves disk space for all of them that no other file shares, if the file system can.
 	Allocate(size int64) error
 	// PunchHole frees the space of a range, which then reads as zeros. It does not change the size.
 	PunchHole(offset, size int64) error

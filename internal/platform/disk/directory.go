@@ -59,6 +59,12 @@ func isInMemory(path string) bool {
 	return unix.Statfs(path, &status) == nil && status.Type == unix.TMPFS_MAGIC
 }
 
+// CanShareBlocks implements FileSystem. It omits ZFS, where no file can reserve space.
+func (d *Directory) CanShareBlocks() bool {
+	var status unix.Statfs_t
+	return unix.Statfs(d.path, &status) == nil && (status.Type == unix.XFS_SUPER_MAGIC || status.Type == unix.BTRFS_SUPER_MAGIC)
+}
+
 // detectSectorSize returns the physical block size of the device that holds
 // path, or Alignment if it is unknown. The logical block size is not enough: a
 // drive that emulates small sectors rewrites the adjacent ones.

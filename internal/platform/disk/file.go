@@ -34,7 +34,12 @@ func (f *osFile) GetAllocatedSize() (int64, error) {
 }
 
 func (f *osFile) Allocate(size int64) error {
-	return f.callWithDescriptor("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	return f.callWithDescriptor("fallocate", func(descriptor int) error {
+		if err := unix.Fallocate(descriptor, unix.FALLOC_FL_UNSHARE_RANGE, 0, size); !errors.Is(err, unix.EOPNOTSUPP) {
+			return err
+		}
+		return unix.Fallocate(descriptor, 0, 0, size)
+	})
 }
 
 func (f *osFile) PunchHole(offset, size int64) error {

@@ -67,6 +67,9 @@ func (c *content) addHoles(start, end int64) {
 	})
 }
 
+// CanShareBlocks implements disk.FileSystem.
+func (*FileSystem) CanShareBlocks() bool { return false }
+
 func (f *file) GetAllocatedSize() (size int64, err error) {
 	err = f.runOperation(OperationGetSize, func(node *inode) error {
 		size = int64(node.current.getUsedBytes())
