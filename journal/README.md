@@ -135,6 +135,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A restore added the snapshot of an earlier database](bugs/bug-backup-deleted-snapshot-returns.md)
 - [The erasure of one database's snapshot failed the restores of others](bugs/bug-backup-erasure-fails-other-restores.md)
 - [A deleted database stayed in the backup beyond the retention](bugs/bug-backup-erasure-is-late.md)
+- [A short page of a listing hid databases](bugs/bug-short-listing-hides-databases.md)
 - [A full backup storage stopped prunes](bugs/bug-backup-full-storage-stops-prune.md)
 - [The backup reported a loss for a database that was only opened](bugs/bug-backup-false-loss-notice.md)
 - [The backup followed a discarded commit](bugs/bug-backup-follows-discarded-commit.md)
@@ -407,6 +408,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Small hints replayed below the minimum rate](bugs/bug-small-hints-replay-slowly.md)
 - [A patched bad sector still stopped a node's shard store](bugs/bug-small-patch-blocks-fold.md)
 - [A snapshot that was created beside a delete outlived its database](bugs/bug-snapshot-outlives-delete.md)
+- [Nodes exited on a full XFS disk after a reflink copy](bugs/bug-reflink-copy-loses-reserve.md)
 - [Nodes from a sparse copy exited on full disks](bugs/bug-sparse-copy-loses-reserve.md)
 - [A shard file from a node's earlier disk passed as current](bugs/bug-stale-shard-file-from-earlier-disk.md)
 - [Nodes with stalled disks were never replaced](bugs/bug-stalled-disks-are-never-replaced.md)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,6 +94,25 @@ func (s *schedule) finishAudit(audited claim, audit archive.Audit, readsContent 
 	return err
 }
 
+// setAuditError takes the error of AuditSeries, which may be nil.
+func (s *schedule) setAuditError(entry *scheduleEntry, readsContent bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !errors.Is(err, archive.ErrConflict) {
+		entry.auditErrs[readsContent] = err
+	}
+}
+
+// checkRestorability fails from an audit that has not confirmed the entry until a new point or a later audit does.
+func (e *scheduleEntry) checkRestorability() error {
+	if !e.auditFailureTime.IsZero() {
+		return fmt.Errorf("%v cannot be restored until it has a new point", catalog.ParseLockName(e.name))
+	} else if err := cmp.Or(e.auditErrs[false], e.auditErrs[true]); err != nil {
+		return fmt.Errorf("audit of %v: %w", catalog.ParseLockName(e.name), err)
+	}
+	return nil
+}
+
 func (s *Service) runAudits(ctx context.Context, readsContent bool) {
 	limited := s.copier.Archive.LimitReads(rate.NewLimiter(maxAuditRate, maxAuditBurst).WaitN)
 	for clock.Sleep(ctx, auditPause) == nil {
@@ -108,7 +128,7 @@ func (s *Service) runAudits(ctx context.Context, readsContent bool) {
 				}
 				audit, err := logs.AuditSeries(ctx, limited.GetSeries(audited.name), readsContent)
 				message := "audit of the backup has failed"
-				if err == nil {
+				if s.schedule.setAuditError(audited.entry, readsContent, err); err == nil {
 					message, err = "the bucket lacks what the service has stored, so the database gets a new point", s.schedule.finishAudit(audited, audit, readsContent)
 				}
 				if err != nil && !errors.Is(err, archive.ErrConflict) {

@@ -25,16 +25,19 @@ func (s *Service) ListSamples(context.Context) ([]metrics.Sample, error) {
 	defer state.mutex.Unlock()
 	lag := max(computeLag(state.listTime), computeLag(s.collector.getStoredTime()))
 	databaseCount := 0
+	var auditErr error
 	for _, entry := range state.entries {
 		if entry.name != "" {
-			databaseCount++
+			if databaseCount++; auditErr == nil {
+				auditErr = entry.checkRestorability()
+			}
 		}
 		// A series with neither a database nor a readable point can lack no commit.
 		if entry.name != "" || !entry.currentTime.IsZero() || entry.failureCount == 0 {
 			lag = max(lag, computeLag(entry.currentTime))
 		}
 	}
-	err := cmp.Or(state.roundErr, s.collector.getUploadError())
+	err := cmp.Or(state.roundErr, s.collector.getUploadError(), auditErr)
 	if duration := time.Since(state.roundStartTime); err == nil && !state.roundStartTime.IsZero() && duration > responseTimeout {
 		err = fmt.Errorf("the cluster or the bucket has not answered a listing for %v", duration.Round(time.Second))
 	}

@@ -75,6 +75,8 @@ type scheduleEntry struct {
 	// auditFailureTime is zero, or when an audit has found that a restore would not reach the claimed state. The next successful pass resets it.
 	auditFailureTime time.Time
 	hasDamagedPoint  bool
+	// auditErrs has the error of the latest audit without a result, by its readsContent.
+	auditErrs map[bool]error
 	// contentAuditTime is the start of the latest audit that has read the content.
 	contentAuditTime time.Time
 	// auditedLog is that of the latest audited claim, whose uploads had all succeeded.
@@ -124,7 +126,7 @@ func (s *schedule) updateTargets(targets []target, listTime time.Time) (dueEntri
 		listed.logStartTime, isAssigned[listed.name] = s.logStartTime, true
 		entry := s.entries[listed.series.ID]
 		if entry == nil {
-			entry = &scheduleEntry{currentTime: listed.absenceTime}
+			entry = &scheduleEntry{currentTime: listed.absenceTime, auditErrs: map[bool]error{}}
 		}
 		if listed.absenceTime.IsZero() {
 			listed.absenceTime = entry.absenceTime // Its first pass can be in a later round.
@@ -231,6 +233,9 @@ func (s *schedule) finishPass(entry *scheduleEntry, result PassResult) {
 		entry.hasSucceeded, entry.failureCount, entry.currentTime, entry.passPosition = true, 0, result.stateTime, result.position
 		entry.passHistory, entry.positionTime, entry.isForeign = result.history, result.positionTime, result.isForeign
 		entry.auditFailureTime, entry.hasDamagedPoint = time.Time{}, false
+		if result.Kind == "base" || !result.position.Exists {
+			clear(entry.auditErrs)
+		}
 		s.chains.trimChains(result.Name, result.stateTime)
 		s.passCount++
 		s.copiedSize += result.Size

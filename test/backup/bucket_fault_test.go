@@ -252,6 +252,28 @@ func TestServiceReplacesWhatTheBucketHasLost(t *testing.T) {
 	}
 }
 
+func TestArchivedLayerMakesTheServiceUnhealthyUntilANewBase(t *testing.T) {
+	t.Parallel()
+	s := startFaultySite(t)
+	running := s.startLog()
+	archivedKeys, release := s.server.listKeys(".part"), make(chan struct{})
+	s.server.setFaults(func(request objectRequest) fault {
+		if request.Method == http.MethodGet && slices.Contains(archivedKeys, request.key) {
+			return archived
+		} else if request.Method == http.MethodPut && strings.HasSuffix(request.key, ".part") {
+			select {
+			case <-release:
+			case <-t.Context().Done():
+			}
+		}
+		return noFault
+	})
+	running.waitForMetric("healthy", func(isHealthy float64) bool { return isHealthy == 0 })
+	close(release)
+	running.waitForMetric("healthy", func(isHealthy float64) bool { return isHealthy == 1 })
+	require.NoError(t, s.checkRestore(s.server.faultyURL))
+}
+
 func TestCreateAndPruneDoNotRelyOnADamagedLayer(t *testing.T) {
 	t.Parallel()
 	s := startFaultySite(t)

@@ -82,9 +82,13 @@ func (c *claimChecker) runHistory() {
 	c.updateMembers()
 	actions := []func(*subject){c.commitRows, c.commitRows, c.commitRows, c.undoCommit, c.reuseName, c.addSnapshot, c.restartService, c.stopServices}
 	commands := []func(){c.runCreate, c.runPrune, c.runCreatesBesidePrune, c.runRestore, c.runRestore}
-	// Each kind of fault occurs twice.
-	for _, index := range c.random.Perm(2 * int(faultCount)) {
-		selected, probability := fault(index)%faultCount, []float64{0.1, 0.4, 1}[c.random.IntN(3)]
+	// Each kind of fault before shortListing occurs twice, and then each other kind once.
+	indexes := c.random.Perm(2 * int(shortListing))
+	for step := range len(indexes) + int(faultCount-shortListing) {
+		selected, probability := shortListing+fault(step-len(indexes)), []float64{0.1, 0.4, 1}[c.random.IntN(3)]
+		if step < len(indexes) {
+			selected = fault(indexes[step]) % shortListing
+		}
 		actionIndex, commandIndex := c.random.IntN(len(actions)), c.random.IntN(len(commands))
 		c.t.Logf("fault %d with probability %v, action %d, command %d", selected, probability, actionIndex, commandIndex)
 		c.injectFault(selected, probability)
@@ -118,7 +122,7 @@ func (c *claimChecker) injectFault(selected fault, probability float64) {
 	switch selected { //nolint:exhaustive // The others hit any share of the requests.
 	case unsortedListing, ignoredCondition, unmounted:
 		probability = 1 // These are states of the whole bucket.
-	case lostReply, cutBody, delayedRequest, emptyListing:
+	case lostReply, cutBody, delayedRequest, emptyListing, errorInSuccess, cutWithoutLength:
 		probability = min(probability, 0.4) // Each repetition would take time.
 	}
 	var mutex sync.Mutex

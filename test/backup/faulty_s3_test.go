@@ -43,7 +43,15 @@ const (
 	// unmounted sends the request to an empty bucket, whose objects are then discarded.
 	unmounted
 	ignoredCondition
+	// shortListing ends a listing after its first key.
+	shortListing
+	// errorInSuccess is an S3 error document with the status 200.
+	errorInSuccess
+	// cutWithoutLength closes the connection within the body of a download or a listing that has no Content-Length.
+	cutWithoutLength
 	faultCount
+	// archived is no fault of a gateway, because it makes an object unreadable.
+	archived
 )
 
 // objectRequest is a request to the only bucket. key is empty for a listing.
@@ -124,6 +132,12 @@ func (s *objectServer) serveRequest(writer http.ResponseWriter, received *http.R
 	case plainNotFound:
 		http.NotFound(writer, received)
 		return
+	case errorInSuccess:
+		_, _ = io.WriteString(writer, "<Error><Code>InternalError</Code></Error>")
+		return
+	case archived:
+		http.Error(writer, "<Error><Code>InvalidObjectState</Code></Error>", http.StatusForbidden)
+		return
 	case delayedRequest:
 		time.Sleep(100 * time.Millisecond)
 	}
@@ -144,6 +158,11 @@ func (s *objectServer) serveRequest(writer http.ResponseWriter, received *http.R
 	maps.Copy(writer.Header(), reply.Header())
 	writer.Header().Set("Date", time.Now().Add(time.Duration(s.clockOffset.Load())).UTC().Format(http.TimeFormat))
 	writer.Header().Set("Content-Length", strconv.Itoa(len(content)))
+	if selected == cutWithoutLength && received.Method == http.MethodGet {
+		writer.Header().Del("Content-Length")
+		writer.Header().Set("Transfer-Encoding", "identity") // The server then ends the body by closing the connection.
+		content = content[:len(content)/2]
+	}
 	if writer.WriteHeader(reply.Code); isDownload && selected == cutBody {
 		content = content[:len(content)/2]
 	} else if isDownload && selected == flippedBit {
@@ -201,6 +220,9 @@ func listObjects(request objectRequest, objects map[string][]byte, selected faul
 	}
 	slices.SortFunc(names, func(a, b string) int { return strings.Compare(getRank(a), getRank(b)) })
 	names = slices.Compact(names)
+	if selected == shortListing {
+		names = names[:min(len(names), 1)]
+	}
 	if maxCount, err := strconv.Atoi(query.Get("max-keys")); err == nil && len(names) > maxCount {
 		names, result.IsTruncated, result.NextContinuationToken = names[:maxCount], true, names[maxCount-1]
 	}

@@ -173,7 +173,8 @@ func (b directoryBucket) readObjectWith(ctx context.Context, key string, read fi
 	err = b.runInRoot(ctx, func(root string) (err error) {
 		// File systems report a bad sector or a wrong checksum with these errors.
 		content, err = readFile(filepath.Join(root, key), read)
-		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN) {
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN) ||
+			errors.Is(err, fs.ErrPermission) && b.descriptor != nil {
 			return fmt.Errorf("%w: %w", ErrUnreadable, err)
 		}
 		return err

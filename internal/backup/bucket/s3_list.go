@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -24,46 +25,66 @@ const (
 
 var errIncompleteListing = errors.New("the server has omitted objects from a listing")
 
-// ListDirectory does not take an empty page for the end of the directory, because a server that is stopping can send one; see confirmEnd.
+// ListDirectory takes no page for the end of the directory, because a server that is stopping can omit keys from one; see confirmEnd.
 func (b s3Bucket) ListDirectory(ctx context.Context, directory string, pageSize int) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		ctx, cancel := context.WithTimeout(ctx, operationTimeout)
 		defer cancel()
 		prefix := b.getFullKey(directory) + "/"
-		// A repetition lists the directory again, and skips the keys that it has yielded.
-		isYielded := map[string]bool{}
+		options := minio.ListObjectsOptions{Prefix: prefix, MaxKeys: pageSize}
+		isYielded, maxKey := map[string]bool{}, prefix
 		for attemptCount := 1; ; attemptCount++ {
-			keyCount, maxKey := 0, prefix
-			for key, err := range b.listKeys(ctx, minio.ListObjectsOptions{Prefix: prefix, MaxKeys: pageSize}) {
-				if (err != nil || !isYielded[key]) && !yield(path.Base(key), err) || err != nil {
+			for key, err := range b.listKeys(ctx, options) {
+				switch {
+				case err != nil:
+					yield("", err)
+					return
+				case isYielded[key]:
+					continue
+				case !yield(path.Base(key), nil):
 					return
 				}
-				keyCount, maxKey, isYielded[key] = keyCount+1, max(maxKey, key), true
+				maxKey, isYielded[key], attemptCount = max(maxKey, key), true, 1
 			}
-			if keyCount%pageSize != 0 || b.descriptor == nil {
-				return // The last page had keys, or no key is known to exist.
+			if b.descriptor == nil {
+				return // No key is known to exist.
 			}
-			err := b.confirmEnd(ctx, prefix, maxKey)
-			if errors.Is(err, errIncompleteListing) && attemptCount < maxAttemptCount && clock.Sleep(ctx, retryDelay) == nil {
-				continue
-			} else if err != nil {
+			err := b.confirmEnd(ctx, prefix, maxKey, isYielded)
+			if err == nil {
+				return
+			} else if !errors.Is(err, errIncompleteListing) || attemptCount == maxAttemptCount || clock.Sleep(ctx, time.Duration(attemptCount-1)*retryDelay) != nil {
 				yield("", err)
+				return
 			}
-			return
+			// A repetition from the start would never catch up with the writers of a large directory.
+			if maxKey != prefix {
+				options.StartAfter = skipSubdirectory(maxKey)
+			}
 		}
 	}
 }
 
-// listKeys ends after an error.
+// skipSubdirectory returns the StartAfter for the keys that follow key and, if that is a subdirectory, its objects.
+func skipSubdirectory(key string) string {
+	if strings.HasSuffix(key, "/") {
+		return key + "~"
+	}
+	return key
+}
+
+// listKeys yields each key once, and ends after an error.
 func (b s3Bucket) listKeys(ctx context.Context, options minio.ListObjectsOptions) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		for object := range b.client.ListObjectsIter(ctx, b.name, options) {
-			if !yield(object.Key, object.Err) || object.Err != nil {
-				return
+		isYielded := map[string]bool{}
+		if err := retryRequest(ctx, isTransientReadError, func() error {
+			for object := range b.client.ListObjectsIter(ctx, b.name, options) {
+				if object.Err != nil || !isYielded[object.Key] && !yield(object.Key, nil) {
+					return object.Err
+				}
+				isYielded[object.Key] = true
 			}
-		}
-		// The library's iterator can end without an error when ctx does.
-		if err := ctx.Err(); err != nil {
+			return ctx.Err() // The library's iterator can end without an error when ctx does.
+		}); err != nil {
 			yield("", err)
 		}
 	}
@@ -78,16 +99,34 @@ func (b s3Bucket) findNextKey(ctx context.Context, startKey string) (string, err
 	return "", nil
 }
 
-// confirmEnd wraps errIncompleteListing unless maxKey is the last key with prefix. The proof is the key that follows it, so no empty reply counts.
-func (b s3Bucket) confirmEnd(ctx context.Context, prefix, maxKey string) error {
-	if maxKey != prefix && strings.HasSuffix(maxKey, "/") {
-		maxKey += "~" // Skip the objects of that subdirectory.
+// findKeyAfterDirectory returns the first key after maxKey without prefix, or "". It fails at a key with prefix that is not listed.
+func (b s3Bucket) findKeyAfterDirectory(ctx context.Context, prefix, maxKey string, isListed map[string]bool) (string, error) {
+	startKey := prefix
+	if maxKey != prefix {
+		startKey = skipSubdirectory(maxKey)
 	}
-	switch nextKey, err := b.findNextKey(ctx, maxKey); {
+	// SeaweedFS sorts subdirectories without their slash, so listed ones can follow maxKey.
+	for isVisited := map[string]bool{}; !isVisited[startKey]; {
+		isVisited[startKey] = true
+		nextKey, err := b.findNextKey(ctx, startKey)
+		suffix, hasPrefix := strings.CutPrefix(nextKey, prefix)
+		if err != nil || !hasPrefix {
+			return nextKey, err
+		}
+		listedKey := prefix + strings.SplitAfter(suffix, "/")[0]
+		if !isListed[listedKey] {
+			break
+		}
+		startKey = skipSubdirectory(listedKey)
+	}
+	return "", errIncompleteListing
+}
+
+// confirmEnd wraps errIncompleteListing unless the listing of prefix ends at maxKey. The proof is the key that follows it, so no empty reply counts.
+func (b s3Bucket) confirmEnd(ctx context.Context, prefix, maxKey string, isListed map[string]bool) error {
+	switch nextKey, err := b.findKeyAfterDirectory(ctx, prefix, maxKey, isListed); {
 	case err != nil:
 		return err
-	case strings.HasPrefix(nextKey, prefix) && nextKey > maxKey:
-		return errIncompleteListing
 	case nextKey != "":
 		return nil
 	case prefix < b.getFullKey(DescriptorKey):
