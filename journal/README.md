@@ -90,6 +90,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A commit's path through a node](node-commit-path.md)
 - [The slowest 1% of commits](commit-tail.md)
 - [A node's read path](node-read-path.md)
+- [When to add a read poller](read-pollers.md)
 - [The large shape after the new read path, folds and cache](large-shape-progress.md)
 - [Figures of earlier releases](earlier-figures.md), including the peers
 - [Run files](run-files.md)

@@ -6,21 +6,12 @@ import (
 	"time"
 )
 
-// A busy poller finds most requests without a wake-up, so a server uses as few as the load allows; see journal/node-commit-path.md.
-const (
-	// A poller with several streams gets help above maxUtilization.
-	maxUtilization = 0.8
-	// Pollers are retired while the others then have at most mergedUtilization on average.
-	mergedUtilization = 0.5
-	balanceInterval   = 50 * time.Millisecond
-	// retirementDelay follows each change, so that an uneven load does not move streams in every interval.
-	retirementDelay = 500 * time.Millisecond
-)
+const balanceInterval = 50 * time.Millisecond
 
 // pollerLoad is the part of a poller that balancing needs.
 type pollerLoad struct {
-	// busyTime is the nanoseconds outside the wait for events since the last evaluation of its group.
-	busyTime atomic.Int64
+	// busyTime is the nanoseconds outside the wait for events since the last evaluation of its group, and batchCount the number of those periods.
+	busyTime, batchCount atomic.Int64
 	// mustShedStreams is set when the number of active pollers has changed.
 	mustShedStreams atomic.Bool
 	// reportTime is that of the poller's last call of evaluateLoadLocked. Only its goroutine accesses it.
@@ -30,8 +21,9 @@ type pollerLoad struct {
 // balancer is the part of a classGroup whose number of pollers follows the load. classGroup.mutex guards it.
 type balancer struct {
 	// retiredCount is the number of pollers, at the end of classGroup.pollers, that get no streams.
-	retiredCount               int
-	evaluationTime, changeTime time.Time
+	retiredCount   int
+	evaluationTime time.Time
+	policy         pollerPolicy
 }
 
 func (g *classGroup) listActivePollersLocked() []*poller {
@@ -41,6 +33,7 @@ func (g *classGroup) listActivePollersLocked() []*poller {
 // balanceLoad is called by p between two batches. p has been busy since startTime.
 func (g *classGroup) balanceLoad(p *poller, startTime time.Time) {
 	p.busyTime.Add(int64(time.Since(startTime)))
+	p.batchCount.Add(1)
 	if startTime.Sub(p.reportTime) < balanceInterval && !p.mustShedStreams.Load() {
 		return
 	}
@@ -62,25 +55,21 @@ func (g *classGroup) evaluateLoadLocked(now time.Time) {
 		return
 	}
 	g.evaluationTime = now
-	totalUtilization, needsHelp := 0.0, false
-	for _, p := range g.pollers {
-		utilization := float64(p.busyTime.Swap(0)) / float64(interval)
-		totalUtilization += utilization
-		needsHelp = needsHelp || utilization > maxUtilization && p.countStreams() > 1
+	samples := make([]loadSample, len(g.pollers))
+	for index, p := range g.pollers {
+		busyTime := p.busyTime.Swap(0)
+		samples[index] = loadSample{float64(busyTime) / float64(interval), time.Duration(busyTime / max(p.batchCount.Swap(0), 1)), p.countStreams()}
 	}
-	requiredCount := int(totalUtilization/mergedUtilization) + 1
-	switch activeCount := len(g.listActivePollersLocked()); {
-	case needsHelp && g.retiredCount > 0:
-		g.retiredCount--
-	case needsHelp && activeCount < g.maxPollerCount:
+	activeCount := len(g.listActivePollersLocked())
+	switch nextCount := g.policy.choosePollerCount(now, samples, activeCount, g.maxPollerCount); {
+	case nextCount == activeCount:
+		return
+	case nextCount > len(g.pollers):
 		// Without descriptors for another poller, the present ones continue.
 		_, _ = g.addPollerLocked()
-	case !needsHelp && requiredCount < activeCount && now.Sub(g.changeTime) > retirementDelay:
-		g.retiredCount += activeCount - requiredCount
 	default:
-		return
+		g.retiredCount = len(g.pollers) - nextCount
 	}
-	g.changeTime = now
 	for _, p := range g.pollers {
 		p.mustShedStreams.Store(true)
 		p.epoll.interruptWait()
