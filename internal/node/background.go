@@ -25,12 +25,14 @@ func getPriority(request wire.Message) admission.Priority {
 		}
 	case *wire.ReadChunk:
 		return getLogReadPriority(&request.Route)
-	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks, *wire.ListChecksums, *wire.ListChangedBlocks:
+	case *wire.ReadBlocks, *wire.ReadPinnedBlocks, *wire.ListRecentBlocks, *wire.ListChecksums:
 		return admission.Read
 	case *wire.WriteShard, *wire.WriteHint:
 		return admission.Checkpoint
 	case *wire.ReadChanges, *wire.ReadHint:
 		return admission.Repair
+	case *wire.ListChangedBlocks:
+		return admission.ChangeList
 	}
 	return admission.Unlimited
 }
@@ -67,6 +69,10 @@ func (c *call) dropRequest() {
 }
 
 func (c *call) replyInBackground(handle func() (wire.Message, error)) {
+	if read := findSpeculativeRead(c.request); read != nil {
+		c.node.submitSpeculativeRead(read, backgroundCall{c, handle})
+		return
+	}
 	c.node.admission.SubmitTask(getPriority(c.request), backgroundCall{c, handle})
 }
 

@@ -70,7 +70,7 @@ func (n *Node) startBlockRead(c *call, request *wire.ReadBlocks) {
 		c.queueReply(nil, err)
 		return
 	}
-	if responder, mayHaveReactor := c.responder.(transport.ReactorResponder); mayHaveReactor {
+	if responder, mayHaveReactor := c.responder.(transport.ReactorResponder); mayHaveReactor && !request.IsSpeculative {
 		if reactor, hasReactor := responder.GetReactor(n).(*readReactor); hasReactor {
 			if c.reactor = reactor; reactor.IsFull() {
 				reactor.waiting = append(reactor.waiting, c)

@@ -104,6 +104,7 @@ type Node struct {
 	clientReports    clientreports.Table
 	backupServices   clientreports.BackupServices
 	admission        admission.Queue
+	speculation      admission.SpeculationBudget
 
 	// clusterMap is nil until the first heartbeat is answered. shards, hints, repairer and groups are set before it.
 	clusterMap atomic.Pointer[placement.Map]

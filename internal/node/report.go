@@ -13,6 +13,8 @@ import (
 type counters struct {
 	receivedRequests        atomic.Uint64
 	droppedRequests         atomic.Uint64
+	speculativeBlocks       atomic.Uint64
+	refusedSpeculativeReads atomic.Uint64
 	appendedRecords         atomic.Uint64
 	appendedFrames          atomic.Uint64
 	sharedFrames            atomic.Uint64
@@ -60,6 +62,8 @@ func (n *Node) GetReport(includesGroups bool) wire.NodeReport {
 		Counters: append(n.locks.GetCounters(),
 			wire.Counter{Name: "received_requests", Value: n.counters.receivedRequests.Load()},
 			wire.Counter{Name: "dropped_requests", Value: n.counters.droppedRequests.Load()},
+			wire.Counter{Name: "speculative_blocks", Value: n.counters.speculativeBlocks.Load()},
+			wire.Counter{Name: "refused_speculative_reads", Value: n.counters.refusedSpeculativeReads.Load()},
 			wire.Counter{Name: "appended_records", Value: n.counters.appendedRecords.Load()},
 			wire.Counter{Name: "appended_frames", Value: n.counters.appendedFrames.Load()},
 			wire.Counter{Name: "shared_frames", Value: n.counters.sharedFrames.Load()},

@@ -76,6 +76,7 @@ func (h *missHistory) isDense() bool {
 // fetchNeighborsLocked records a miss of block whose request has blockCount blocks, and starts the speculative requests that are due.
 func (r *Tracker) fetchNeighborsLocked(block uint64, blockCount int) {
 	r.pool.prefetchPacer.countMiss(r.pool.GetCommitCount())
+	r.hotSample.recordMiss(block)
 	history, extent := &r.misses, r.findTransfer(block)
 	isAscending := extent.First > 0 && extent.First == history.lookaheadEnd
 	isHot := history.countMiss(extent, min(blockCount, maxMissWeight))
@@ -96,7 +97,7 @@ func (r *Tracker) fetchNeighborsLocked(block uint64, blockCount int) {
 	}
 	r.resumeQueueLocked(&history.queue, r.pool.neighborSlots)
 	r.startWarmupLocked()
-	r.resumeQueueLocked(&r.scatteredQueue, r.pool.warmupSlots)
+	r.queueBlocksLocked(r.hotSample.takeHotBlocks())
 }
 
 func (r *Tracker) queueExtentLocked(extent blockset.Range) {

@@ -1,11 +1,14 @@
 package readahead
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
+	"github.com/pumice-fleetworks/picket/internal/client/timing"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
@@ -47,19 +50,24 @@ func (r *Tracker) resumeQueueLocked(queue *prefetchQueue, slots *semaphore.Weigh
 func (r *Tracker) runQueue(queue *prefetchQueue, request *pendingRequest, slots *semaphore.Weighted) {
 	defer slots.Release(1)
 	for request != nil {
-		isFetched := r.fetchRequest(request)
-		if r.finishRequest(request); !isFetched {
-			return
-		}
+		err := r.fetchRequest(request)
+		r.finishRequest(request)
 		r.mutex.Lock()
-		request = r.takeRequestLocked(queue)
+		if errors.Is(err, wire.StatusOverloaded) {
+			// At the end of the queue it does not delay the requests to other nodes. A later miss resumes the queue.
+			*queue, r.queueResumeTime = append(*queue, request.blocks), time.Now().Add(timing.SpeculativeRetryDelay)
+			r.misses.requestedBlockCount -= request.blocks.GetCount()
+		}
+		if request = nil; err == nil {
+			request = r.takeRequestLocked(queue)
+		}
 		r.mutex.Unlock()
 	}
 }
 
 // takeRequestLocked returns nil if queue is empty, or the limits allow no request now.
 func (r *Tracker) takeRequestLocked(queue *prefetchQueue) *pendingRequest {
-	if len(*queue) == 0 {
+	if len(*queue) == 0 || time.Now().Before(r.queueResumeTime) {
 		return nil
 	}
 	blocks := (*queue)[0]
@@ -75,6 +83,6 @@ func (r *Tracker) takeRequestLocked(queue *prefetchQueue) *pendingRequest {
 	}
 	*queue = (*queue)[1:]
 	request := r.addRequestLocked(blocks)
-	request.isBypassed, request.isPaced = isBypassed, isPaced
+	request.isBypassed, request.isPaced, request.isSpeculative = isBypassed, isPaced, true
 	return request
 }

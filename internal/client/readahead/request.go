@@ -16,6 +16,8 @@ type pendingRequest struct {
 	isBypassed bool
 	// isPaced is set if the pool's prefetchPacer has started the request.
 	isPaced bool
+	// isSpeculative is set for a request from a prefetchQueue.
+	isSpeculative bool
 }
 
 // startScanRequestLocked requests blocks that a scan is about to read, unless slots has none free.
@@ -39,21 +41,25 @@ func (r *Tracker) isCachedOrRequestedLocked(block uint64) bool {
 }
 
 func (r *Tracker) runReadAhead(request *pendingRequest, slots *semaphore.Weighted) {
-	r.fetchRequest(request)
+	_ = r.fetchRequest(request) // It has logged the error.
 	slots.Release(1)
 	r.finishRequest(request)
 }
 
-func (r *Tracker) fetchRequest(request *pendingRequest) (isFetched bool) {
+func (r *Tracker) fetchRequest(request *pendingRequest) error {
 	if request.isPaced {
 		defer r.pool.prefetchPacer.limiter.FinishRequest(time.Now())
 	}
 	// A read that needs one of these blocks fetches it again and reports the error.
-	err := r.Source.PrefetchBlocks(request.blocks)
+	fetchBlocks := r.Source.PrefetchBlocks
+	if request.isSpeculative {
+		fetchBlocks = r.Source.SpeculateBlocks
+	}
+	err := fetchBlocks(request.blocks)
 	if err != nil {
 		r.pool.logger.Debug("read-ahead failed", "database", r.Name, "block", request.blocks.First, "error", err)
 	}
-	return err == nil
+	return err
 }
 
 func (r *Tracker) finishRequest(request *pendingRequest) {

@@ -4,6 +4,7 @@ package readahead
 
 import (
 	"sync"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/activity"
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
@@ -20,6 +21,8 @@ type Source interface {
 	PeekAt(p []byte, offset int64) bool
 	// PrefetchBlocks reads blocks into the cache.
 	PrefetchBlocks(blocks blockset.Set) error
+	// SpeculateBlocks is PrefetchBlocks within the nodes' budget. It wraps wire.StatusOverloaded beyond that.
+	SpeculateBlocks(blocks blockset.Set) error
 	// ListRecentBlocks asks a replica for the blocks of shard that have changed last.
 	ListRecentBlocks(shard placement.ShardIndex) []uint64
 	// ReserveBlocks reports whether the cache has room for blockCount blocks beside pendingCount requested ones, or will grow by them.
@@ -58,6 +61,9 @@ type Tracker struct {
 	// scanMissAllowance is the number of further misses that count as the way of the last scan to its next leaves, and so fetch no neighbors.
 	scanMissAllowance int
 	hasStartedWarmup  bool
+	hotSample         hotSample
+	// queueResumeTime is the end of the pause after a node has refused a speculative request.
+	queueResumeTime time.Time
 	// listRequests are those of the warm-up for which no miss has waited yet.
 	listRequests []*pendingRequest
 	// scatteredQueue holds the requests of the warm-up and of QueuePages.

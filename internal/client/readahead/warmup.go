@@ -15,13 +15,13 @@ const maxWarmupRequestCount = 64
 // maxQueuedRequestCount is the length at which a scatteredQueue, for which the cache has no room, stops growing.
 const maxQueuedRequestCount = 256
 
-// startWarmupLocked fetches the blocks that the previous owner changed last, which are a sample of the hot
-// ones. The recovered memtable names those after its last checkpoint, and the replicas those before.
+// startWarmupLocked passes the blocks that the previous owner changed last to the hotSample.
+// The recovered memtable names those after its last checkpoint, and the replicas those before.
 func (r *Tracker) startWarmupLocked() {
 	if r.hasStartedWarmup || r.Source.IsClosed() {
 		return
 	}
-	r.queueBlocksLocked(r.ChangedBlocks)
+	r.queueBlocksLocked(r.hotSample.addBlocks(r.ChangedBlocks))
 	r.hasStartedWarmup, r.ChangedBlocks = true, nil
 	if r.Source.CountBlocks() <= uint64(r.pool.transferBlockCount) {
 		return
@@ -32,7 +32,10 @@ func (r *Tracker) startWarmupLocked() {
 		go func() {
 			defer r.finishRequest(request)
 			defer panics.Recover(func(err error) { r.pool.logger.Warn("warm-up failed", "database", r.Name, "error", err) })
-			r.queueBlocks(r.Source.ListRecentBlocks(shard))
+			blocks := r.Source.ListRecentBlocks(shard)
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.queueBlocksLocked(r.hotSample.addBlocks(blocks))
 		}()
 	}
 }
@@ -63,7 +66,7 @@ func (r *Tracker) queueBlocks(blocks []uint64) {
 }
 
 func (r *Tracker) queueBlocksLocked(blocks []uint64) {
-	if len(r.scatteredQueue) < maxQueuedRequestCount {
+	if len(blocks) > 0 && len(r.scatteredQueue) < maxQueuedRequestCount {
 		r.scatteredQueue = append(r.scatteredQueue, r.groupMissingBlocksLocked(blocks)...)
 	}
 	r.resumeQueueLocked(&r.scatteredQueue, r.pool.warmupSlots)

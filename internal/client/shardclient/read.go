@@ -28,7 +28,7 @@ type BlockRead struct {
 	MaxVersion uint64
 	// IsPrefetch says that the caller is one of many background goroutines.
 	IsPrefetch bool
-	// IsSpeculative says that no statement waits for the blocks. The read can then take seconds, and fail with wire.StatusOverloaded.
+	// IsSpeculative says that no statement waits for the blocks. The read then fails at once with wire.StatusOverloaded beyond the node's budget.
 	IsSpeculative bool
 }
 
@@ -89,10 +89,16 @@ func readFromReplicas(ctx context.Context, client *cluster.Client, view *cluster
 	if read.isBulk() {
 		class, hedgeDelay = transport.ClassBulk, max(hedgeDelay, client.StripeTransfers.GetHedgeDelay(read.nodes))
 	}
+	if read.IsSpeculative {
+		hedgeDelay += timing.SpeculativeHedgeDelay
+	}
 	return client.ReadFromAny(ctx, view, cluster.HedgedRead{
 		Nodes: read.nodes, TrafficClass: class, IsPrefetch: read.IsPrefetch, HedgeDelay: hedgeDelay,
 		BuildRequest: func(placement.NodeID) wire.Message { return read.request },
-		IsSuperseded: func(failure fanout.Response) bool { return errors.Is(failure.Err, wire.StatusShardAhead) },
+		IsSuperseded: func(failure fanout.Response) bool {
+			// Another replica would merge and cache its runs as if it served the shard's reads.
+			return errors.Is(failure.Err, wire.StatusShardAhead) || read.IsSpeculative && errors.Is(failure.Err, wire.StatusOverloaded)
+		},
 		Check: func(response *fanout.Response) error {
 			blocks, err := getBlocks(&response.Reply, read.BlockCount)
 			if err != nil {

@@ -140,6 +140,10 @@ const (
 	ReadHedgeDelay         = 3 * time.Millisecond
 	ReadHedgeDelayPerBlock = 100 * time.Microsecond
 	ChunkHedgeDelay        = 50 * time.Millisecond
+	// SpeculativeHedgeDelay is added to the hedge delay of a speculative read, which may wait behind others.
+	SpeculativeHedgeDelay = 50 * time.Millisecond
+	// SpeculativeRetryDelay is the least pause after a node has refused a speculative read.
+	SpeculativeRetryDelay = 20 * time.Millisecond
 	// RecentBlocksTimeout is the wait for a replica's list of recent blocks, after which reads continue and the next replica is asked.
 	RecentBlocksTimeout = 30 * time.Millisecond
 	// RevalidationTimeout is a reader's wait for the digests of its earlier blocks of a stripe, after which it fetches those again.

@@ -25,7 +25,11 @@ const (
 	fetchUncached
 	// fetchToCache is that of StartFetch, which holds committedState.mutex while it completes blocks.
 	fetchToCache
+	// fetchSpeculative is fetchAhead for blocks that no statement needs yet.
+	fetchSpeculative
 )
+
+func (m fetchMode) isAhead() bool { return m == fetchAhead || m == fetchSpeculative }
 
 // fetchBlocks reads and verifies blocks, caches them as mode says, and passes
 // them to receive. It skips the blocks from the end of the volume on. The blocks outside missed count as prefetched.
@@ -93,7 +97,7 @@ func (f *fetch) readMemtable() error {
 		f.pending = append(f.pending, pendingBlock{index: f.blocks.GetBlock(offset)})
 	}
 	err := f.addOlderChanges(func(offset int) (*change, error) { return f.activeChanges[offset], nil })
-	chunks := chunkFinder{chunkStore: f.reader.getChunkStore(), isSpeculative: f.mode == fetchAhead, isScattered: f.blocks.List != nil}
+	chunks := chunkFinder{chunkStore: f.reader.getChunkStore(), isSpeculative: f.mode.isAhead(), isScattered: f.blocks.List != nil}
 	defer chunks.releaseSlot()
 	for index := len(f.sealedLayers) - 1; index >= 0 && err == nil; index-- {
 		err = f.addOlderChanges(func(offset int) (*change, error) {
@@ -140,12 +144,13 @@ func (f *fetch) getPendingBlocks() blockset.Set {
 // buildRead returns the request for blocks, which is a result of getPendingBlocks.
 func (f *fetch) buildRead(blocks blockset.Set, minVersion uint64) quorum.BlockRead {
 	return quorum.BlockRead{
-		FirstBlock: blocks.First,
-		BlockCount: blocks.GetCount(),
-		Blocks:     blocks.List,
-		MinVersion: minVersion,
-		MaxVersion: f.head.LSN,
-		IsPrefetch: f.mode != fetchOnDemand,
+		FirstBlock:    blocks.First,
+		BlockCount:    blocks.GetCount(),
+		Blocks:        blocks.List,
+		MinVersion:    minVersion,
+		MaxVersion:    f.head.LSN,
+		IsPrefetch:    f.mode != fetchOnDemand,
+		IsSpeculative: f.mode == fetchSpeculative,
 	}
 }
 
@@ -167,7 +172,7 @@ func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 	blocks := f.getPendingBlocks()
 	r.counters.countFetch(blocks.GetCount())
 	err := r.session.ReadBlocks(ctx, f.buildRead(blocks, minVersion), func(reply *wire.BlockRange) error {
-		if f.mode == fetchAhead {
+		if f.mode.isAhead() {
 			r.state.cache.WaitForMemory(len(f.pending))
 		}
 		return f.completeBlocks(blocks, reply)

@@ -62,6 +62,13 @@ func (v *Volume) GetPosition() Position {
 
 func (o *memtable) getPosition() Position { return o.ownerships.GetPosition(o.head.Size) }
 
+// ProvesPosition reports, without a request, whether the log provably leads from since to the committed content.
+func (v *Volume) ProvesPosition(since Position) bool {
+	v.state.mutex.Lock()
+	defer v.state.mutex.Unlock()
+	return v.state.memtable.ownerships.ProvesPosition(since)
+}
+
 // FindChangedBlocks compares since, which any process may have got from GetPosition, with the position at the call. It wraps
 // ErrUnproven unless the log provably leads from one to the other. An owner may commit meanwhile. A reader calls it between BeginRead and EndRead.
 func (v *Volume) FindChangedBlocks(ctx context.Context, since Position) (*ChangedBlocks, error) {

@@ -38,7 +38,14 @@ func (r *reader) CountBlocks() uint64 { return r.state.countBlocks() }
 
 func (r *reader) IsCached(block uint64) bool { return r.state.cache.Contains(r.state.getKey(block)) }
 
-func (r *reader) PrefetchBlocks(blocks blockset.Set) (err error) {
+func (r *reader) PrefetchBlocks(blocks blockset.Set) error { return r.fetchMissing(blocks, fetchAhead) }
+
+func (r *reader) SpeculateBlocks(blocks blockset.Set) error {
+	return r.fetchMissing(blocks, fetchSpeculative)
+}
+
+// fetchMissing omits the cached blocks at both ends of a range.
+func (r *reader) fetchMissing(blocks blockset.Set, mode fetchMode) (err error) {
 	defer panics.Capture(&err)
 	for blocks.List == nil && blocks.First < blocks.End && r.IsCached(blocks.First) {
 		blocks.First++
@@ -46,7 +53,7 @@ func (r *reader) PrefetchBlocks(blocks blockset.Set) (err error) {
 	for blocks.List == nil && blocks.First < blocks.End && r.IsCached(blocks.End-1) {
 		blocks.End--
 	}
-	return r.fetchBlocks(blocks, blockset.Range{}, fetchAhead, func(uint64, []byte) {})
+	return r.fetchBlocks(blocks, blockset.Range{}, mode, func(uint64, []byte) {})
 }
 
 func (r *reader) ListRecentBlocks(shard placement.ShardIndex) []uint64 {

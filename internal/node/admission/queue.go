@@ -23,6 +23,8 @@ const (
 	Checkpoint
 	CatchUp
 	Repair
+	ChangeList
+	Speculation
 	priorityCount
 )
 
@@ -32,7 +34,7 @@ const yieldDivisor = 8
 
 // getConcurrency returns the number of requests that may run. Writes need many, because they share flushes.
 func (p Priority) getConcurrency() int {
-	return [priorityCount]int{Commit: 128, Recovery: 32, Read: 64, Checkpoint: 128, CatchUp: 8, Repair: 16}[p]
+	return [priorityCount]int{Commit: 128, Recovery: 32, Read: 64, Checkpoint: 128, CatchUp: 8, Repair: 16, ChangeList: 4, Speculation: 2}[p]
 }
 
 // Task is a request that can wait.
@@ -114,7 +116,7 @@ func (q *Queue) dispatchAndUnlock() {
 		for len(q.waiting[priority]) > 0 && time.Since(q.waiting[priority][0].arrivalTime) >= q.MaxWait {
 			dropped = append(dropped, q.removeTaskLocked(priority, 0))
 		}
-		for len(q.waiting[priority]) > 0 && (priority == Unlimited || q.runningCounts[priority] < priority.getConcurrency()/divisor) {
+		for len(q.waiting[priority]) > 0 && (priority == Unlimited || q.runningCounts[priority] < max(priority.getConcurrency()/divisor, 1)) {
 			if task := q.takeNextLocked(priority); task.IsAbandoned() || !q.startTaskLocked(priority, task) {
 				dropped = append(dropped, task)
 			}

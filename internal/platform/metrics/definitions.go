@@ -90,15 +90,17 @@ var definitions = map[string]definition{
 	"unverified_bytes":      defineGauge("Size of the blocks that the node has yet to verify since its start."),
 	"scrubbed_bytes":        defineCounter("Bytes verified by the scrubber."),
 
-	"network_received_bytes": defineCounter("Bytes received on accepted connections."),
-	"network_sent_bytes":     defineCounter("Bytes sent on accepted connections."),
-	"network_read_calls":     defineCounter("Read system calls on accepted connections."),
-	"network_write_calls":    defineCounter("Write system calls on accepted connections."),
-	"accepted_connections":   defineCounter("Connections accepted."),
-	"rejected_connections":   defineCounter("Connections rejected."),
-	"received_requests":      defineCounter("Requests received."),
-	"dropped_requests":       defineCounter("Requests not executed, because of overload or because the sender no longer waited."),
-	"malformed_requests":     defineCounter("Requests that could not be decoded."),
+	"network_received_bytes":    defineCounter("Bytes received on accepted connections."),
+	"network_sent_bytes":        defineCounter("Bytes sent on accepted connections."),
+	"network_read_calls":        defineCounter("Read system calls on accepted connections."),
+	"network_write_calls":       defineCounter("Write system calls on accepted connections."),
+	"accepted_connections":      defineCounter("Connections accepted."),
+	"rejected_connections":      defineCounter("Connections rejected."),
+	"received_requests":         defineCounter("Requests received."),
+	"speculative_blocks":        defineCounter("Blocks read for warm-ups and caches, which no statement needed yet."),
+	"refused_speculative_reads": defineCounter("Such reads beyond the node's budget, which their clients repeat later."),
+	"dropped_requests":          defineCounter("Requests not executed, because of overload or because the sender no longer waited."),
+	"malformed_requests":        defineCounter("Requests that could not be decoded."),
 }
 
 // logDefinitions has the metrics that each write-ahead log has, as LOG_log_NAME. Each help text has a verb for LOG.
