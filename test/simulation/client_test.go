@@ -147,6 +147,8 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 	c.logger.Info("opened "+model.name, "epoch", s.record.Epoch, "state", s.state, "size", len(s.content))
 	c.cluster.checkSuccess(c.name+": open "+model.name, c.cluster.losses.checkState(model.name, s.state, startTime))
 	c.cluster.addCount("opens", 1)
+	c.cluster.countProof(model.name, s.volume)
+	c.cluster.recordPosition(model.name, s.volume, s.content)
 	return s, nil
 }
 

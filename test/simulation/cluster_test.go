@@ -103,6 +103,7 @@ type cluster struct {
 	mutex     sync.Mutex
 	databases []*database
 	counts    map[string]uint64
+	positions map[string][]recordedPosition
 }
 
 // runCluster starts a healthy cluster in a bubble and calls run. It then checks

@@ -117,7 +117,8 @@ func (w *worker) runFollowers() {
 			if f.beginRead() != nil {
 				continue
 			}
-			if _, err := f.readContent(func() { w.sleepRandomly(2*w.cluster.Lease, 16) }); err == nil {
+			if content, err := f.readContent(func() { w.sleepRandomly(2*w.cluster.Lease, 16) }); err == nil {
+				w.client.checkPositions(w.model.name, f.volume, content, 1)
 				w.cluster.addCount("read transactions", 1)
 			} else if errors.Is(err, quorum.ErrPinLost) {
 				w.cluster.addCount("lost pins", 1)

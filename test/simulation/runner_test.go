@@ -237,6 +237,7 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 			t.Errorf("%d seeds had %d %s, expected at least 1 each", total.passedCount, total.counts[name], name)
 		}
 	}
+	checkPositionCounts(t, total)
 	if skipCount := total.counts[skipsName]; skipCount < total.passedCount/2 {
 		t.Errorf("%d seeds had %d %s, expected at least 1 for 2 seeds", total.passedCount, skipCount, skipsName)
 	}

@@ -116,6 +116,7 @@ func (c *client) useDerived(d *derived, use func(*volume.Volume) error) error {
 		if err != nil || !opened.Exists() {
 			return err
 		}
+		c.checkPositions(d.getLockName(), opened, content, comparedPositionCount)
 		return use(opened)
 	})
 }

@@ -106,6 +106,7 @@ func (s *session) adoptState(state history.State, content []byte) {
 		s.model.removeState(s.state)
 	}
 	s.state, s.content = state, content
+	c.recordPosition(s.model.name, s.volume, content)
 	lsn := s.volume.GetStatus().LSN
 	s.client.logger.Info("committed "+s.model.name, "state", state, "lsn", lsn, "size", len(s.content))
 	if c.addCount("commits", 1); c.HasIncidents {

@@ -160,6 +160,7 @@ func (w *worker) runSessions() {
 
 func (w *worker) runSession(s *session) {
 	w.previousContent = s.content
+	w.client.checkPositions(w.model.name, s.volume, s.content, comparedPositionCount)
 	for range w.random.drawSkewed(w.maxOperationCount, 3) {
 		if !w.sleepRandomly(w.maxIdleTime, 14) {
 			w.requireProgress(s)
@@ -180,6 +181,8 @@ func (w *worker) runSession(s *session) {
 			w.sleepRandomly(2*w.cluster.Lease, 0)
 		case choice < 20:
 			err = s.checkLease()
+		case choice < 23 && s.unsettled == nil:
+			w.client.checkPositions(w.model.name, s.volume, s.content, comparedPositionCount)
 		case choice < 26:
 			err = s.verifyContent()
 		case choice < 60:
