@@ -135,6 +135,26 @@ func TestPositionsSurviveTheLossOfEachDisk(t *testing.T) {
 	})
 }
 
+// A replica that is rebuilt from a snapshot's files has one stamp for all of their blocks.
+func TestChangesStayExactAfterARebuildBesideASnapshot(t *testing.T) {
+	for _, letter := range "ABC" {
+		runScenario(t, func(s *scenario) {
+			s.createStripes()
+			s.requireSnapshot("nightly")
+			first := s.openOn(memberLetters)
+			since := first.volume.GetPosition()
+			first.requireCommit(5, "after the snapshot")
+			s.requireSuccess("close", first.closeSession())
+			s.restartOnDisk(letter, nil)
+			time.Sleep(registrationDelay)
+			s.requireHealth()
+			changes, err := s.openOn(memberLetters).volume.FindChangedBlocks(s.ctx, since)
+			s.requireSuccess("search", err)
+			s.requireEqual("changed blocks", fmt.Sprint(slices.Collect(changes.ListRanges())), "[{0 1} {5 6}]")
+		})
+	}
+}
+
 // Both histories have the same epochs, LSNs and first change.
 func TestPositionsOfALostHistoryAreUnproven(t *testing.T) {
 	runScenario(t, func(s *scenario) {
@@ -194,5 +214,11 @@ func listPositionMutations() []mutation {
 		{"barrier after a restore", harness.Patch{
 			Path: "internal/client/logwriter/own_record.go", Function: "prepareNextLSN", Statement: "return w.finishOwnRecord(timeout)",
 		}, "TestPositionsOfALostCloneAreUnproven", "search since a position of the clone"},
+		{"proof of a position", harness.Patch{
+			Path: "internal/protocol/wire/ownership.go", Function: "ProvesPosition", Statement: "return len(l) > 0 && position.LSN <= l[len(l)-1].LastLSN",
+		}, "TestPositionsOfALostHistoryAreUnproven", "search since a lost position"},
+		{"search of the shards", harness.Patch{
+			Path: "internal/client/volume/position.go", Function: "searchShard", Statement: "return nil",
+		}, "TestPositionsSurviveTheLossOfEachDisk", "the unlisted block"},
 	}
 }

@@ -142,6 +142,7 @@ func TestIncidents(t *testing.T) {
 		worker = buildWorker(t, false)
 	}
 	total := runBatches(t, worker, splitSeeds(incidentSeedOffset+*firstSeedFlag, *incidentCountFlag))
+	checkPositionCounts(t, total)
 	for _, name := range []string{excludedDisksName, recoveriesName, mapRestoresName} {
 		if total.counts[name] < total.passedCount/10 {
 			t.Errorf("%d seeds had %d %s, expected at least 1 for 10 seeds", total.passedCount, total.counts[name], name)

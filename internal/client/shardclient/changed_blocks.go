@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/client/timing"
@@ -59,24 +60,45 @@ func (l changeListing) readPages(ctx context.Context, request wire.ListChangedBl
 	return nil
 }
 
+// readPage asks a second replica if the first lists most blocks. A replica that was rebuilt from the files of a snapshot has no earlier stamps.
 func (l changeListing) readPage(ctx context.Context, request wire.ListChangedBlocks) (page *wire.ChangedBlockPage, err error) {
-	err = l.retry(ctx, func(ctx context.Context, view *cluster.View) error {
-		return l.client.ReadFromAny(ctx, view, cluster.HedgedRead{
-			Nodes: l.listNodes(view), TrafficClass: transport.ClassBulk, IsPrefetch: true, HedgeDelay: timing.MaxRetryDelay,
-			BuildRequest: func(placement.NodeID) wire.Message { return &request },
-			IsSuperseded: func(fanout.Response) bool { return false },
-			Check: func(response *fanout.Response) error {
-				received, err := wire.GetBody[*wire.ChangedBlockPage](&response.Reply)
-				if err != nil {
-					return err
-				}
-				if received.NextBlock <= request.FirstBlock {
-					return fmt.Errorf("the page from block %d continues at block %d", request.FirstBlock, received.NextBlock)
-				}
-				page = received
-				return nil
-			},
-		})
+	var source placement.NodeID
+	err = l.retry(ctx, func(ctx context.Context, view *cluster.View) (err error) {
+		page, source, err = l.askReplicas(ctx, view, l.listNodes(view), request)
+		return err
 	})
-	return page, err
+	if err != nil {
+		return nil, err
+	}
+	view := l.client.GetView()
+	if 2*uint64(len(page.Distances))*uint64(view.Layout.ShardCount) <= min(page.NextBlock, request.EndBlock)-request.FirstBlock {
+		return page, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.FirstAttemptTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(l.listNodes(view), func(node placement.NodeID) bool { return node == source })
+	if second, _, err := l.askReplicas(ctx, view, others, request); err == nil && len(second.Distances) < len(page.Distances) {
+		page = second
+	}
+	return page, nil
+}
+
+func (l changeListing) askReplicas(ctx context.Context, view *cluster.View, nodes []placement.NodeID, request wire.ListChangedBlocks) (page *wire.ChangedBlockPage, source placement.NodeID, err error) {
+	err = l.client.ReadFromAny(ctx, view, cluster.HedgedRead{
+		Nodes: nodes, TrafficClass: transport.ClassBulk, IsPrefetch: true, HedgeDelay: timing.MaxRetryDelay,
+		BuildRequest: func(placement.NodeID) wire.Message { return &request },
+		IsSuperseded: func(fanout.Response) bool { return false },
+		Check: func(response *fanout.Response) error {
+			received, err := wire.GetBody[*wire.ChangedBlockPage](&response.Reply)
+			if err != nil {
+				return err
+			}
+			if received.NextBlock <= request.FirstBlock {
+				return fmt.Errorf("the page from block %d continues at block %d", request.FirstBlock, received.NextBlock)
+			}
+			page, source = received, response.Node
+			return nil
+		},
+	})
+	return page, source, err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/node/repair"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 const sourceBlockCount = 64
@@ -50,7 +49,7 @@ func TestReturningReplicaAvoidsItsSuccessor(t *testing.T) {
 }
 
 func TestCatchUpFromRebuiltReplicaCopiesOnlyChanges(t *testing.T) {
-	runWithCluster(t, repair.Options{}, func(t *testing.T, c *testCluster) {
+	runWithCluster(t, repair.Options{}, func(_ *testing.T, c *testCluster) {
 		c.commitTo(sourceBlockCount, 0, 1, 2, 3)
 		_, err := c.nodes[3].store.CreatePin(testKey, 1, "reader", time.Minute)
 		c.requireSuccess(err)
@@ -59,6 +58,6 @@ func TestCatchUpFromRebuiltReplicaCopiesOnlyChanges(t *testing.T) {
 		c.nodes[2].isUnreachable.Store(true)
 		c.setGroup([]placement.NodeID{1, 3, 4}, 0)
 		time.Sleep(10 * time.Second)
-		knownbug.ExpectFailure(t, "a rebuilt source sends every block", c.checkOneBlockPulled(0))
+		c.requireSuccess(c.checkOneBlockPulled(0))
 	})
 }

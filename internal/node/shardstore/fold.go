@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -368,7 +369,7 @@ func (s *Store) writeWindow(w *window, pace *pacer) error {
 	if w.frozen == nil && w.writesWholeTables && w.hasCollision() && s.checkSpace() == nil {
 		return errEqualChecksum
 	}
-	w.shard.tableStamps.raiseBound(w.first, w.begun)
+	w.shard.tableStamps.raiseBound(w.first, cmp.Or(w.findMaxStamp(), w.begun))
 	return w.storeContent(func(data []byte, offset int64) error {
 		if err := pace.admitWrite(w.file, len(data)); err != nil {
 			return err

@@ -170,6 +170,7 @@ func (w *window) appendSelectedBlocks(page *wire.ChangePage) (blockCount int, er
 		if !block.isSelected {
 			continue
 		}
+		page.Ages = append(page.Ages, w.getAge(block))
 		if blockIndex := w.shard.getBlockIndex(w.first + slot(index)); block.isLost {
 			page.Deltas = delta.AppendBlock(page.Deltas, delta.Block{Index: blockIndex, Checksum: block.checksum})
 		} else {

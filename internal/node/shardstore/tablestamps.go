@@ -1,9 +1,12 @@
 package shardstore
 
-import "sync"
+import (
+	"cmp"
+	"sync"
+)
 
-// tableStamps lets a search for changed blocks skip the tables of a shard's own file. It is only in memory,
-// because the verification after each start reads every table.
+// tableStamps lets a search for changed blocks skip the tables of a shard's own file. It is only in memory.
+// After a start, the first search or the scrubber reads each table once.
 type tableStamps struct {
 	mutex sync.Mutex
 	// bounds has for each window an upper bound of the valid stamps in its table, or 0 if none is known. A bound never falls.
@@ -26,14 +29,28 @@ func (t *tableStamps) isUnchanged(index slot, since uint64) bool {
 	return position < len(t.bounds) && t.bounds[position] != 0 && t.bounds[position] <= since
 }
 
-// recordTableStamps follows loadTable. A delta's stamp is at least that of the table entry that it hides.
-func (w *window) recordTableStamps() {
-	if w.frozen != nil || w.getSize() < windowSize || w.hasUnknownChecksum() {
-		return
+// isTableUnchanged reports whether the window's table is known to have no stamp above since.
+func (w *window) isTableUnchanged(since uint64) bool {
+	if w.frozen != nil {
+		return cmp.Or(w.frozen.stamp, w.frozen.maxStamp) <= since
 	}
-	var stamp uint64
+	return w.shard.tableStamps.isUnchanged(w.first, since)
+}
+
+// findMaxStamp follows selectBlocks. It returns 0 unless it knows each entry of the table. An entry that a delta hides is never used again.
+func (w *window) findMaxStamp() (stamp uint64) {
+	if w.getSize() < windowSize || w.hasUnknownChecksum() {
+		return 0
+	}
 	for index := range w.blocks {
 		stamp = max(stamp, w.blocks[index].stamp)
 	}
-	w.shard.tableStamps.raiseBound(w.first, stamp)
+	return stamp
+}
+
+// recordTableStamps follows selectBlocks.
+func (w *window) recordTableStamps() {
+	if stamp := w.findMaxStamp(); w.frozen == nil && stamp != 0 {
+		w.shard.tableStamps.raiseBound(w.first, stamp)
+	}
 }

@@ -83,6 +83,7 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		return err
 	}
 	added, err := shard.parseRun(page.Deltas, page.State.MaxWrittenLSN)
+	received := added
 	// The marks of lost blocks precede the version, so that no one sees the version without the damage.
 	if err == nil && !t.requiresWholeAddedBlocks {
 		added, err = s.acceptLostBlocks(shard, added)
@@ -91,6 +92,9 @@ func (t *Transfer) ApplyPage(page *wire.ChangePage) error {
 		added, err = s.reduceToDifferences(shard, added, shard.countSlots(min(t.relative.BlockCount, t.source.BlockCount)))
 	}
 	if err != nil {
+		return err
+	}
+	if err := added.adoptAges(received, page.Ages); err != nil {
 		return err
 	}
 	if t.source == nil || t.startsPass {

@@ -157,12 +157,13 @@ func (w *window) loadChanges(blocks span, since uint64) {
 		maxStamp = max(maxStamp, w.runReaders[position].index.getWindow(blocks.first).maxStamp)
 	}
 	w.loadOverlay(blocks)
-	if maxStamp <= since && w.frozen == nil && w.shard.tableStamps.isUnchanged(blocks.first, since) &&
+	if maxStamp <= since && w.isTableUnchanged(since) &&
 		!slices.ContainsFunc(w.deltas, func(change overlayDelta) bool { return change.stamp > since }) {
 		clear(w.blocks[:w.getSize()])
 		return
 	}
 	w.selectBlocks(isChanged)
+	w.recordTableStamps()
 	if maxStamp > since || slices.ContainsFunc(w.blocks[:w.getSize()], func(block windowBlock) bool { return block.isSelected }) {
 		overlayCount := len(w.deltas)
 		if w.loadRunFiles(); len(w.deltas) > overlayCount {

@@ -234,6 +234,8 @@ type ChangePage struct {
 	// NextBlock is the FirstBlock of the next page.
 	NextBlock  uint64
 	IsLastPage bool
+	// Ages, unless it is empty, has for each delta the distance of State.MaxWrittenLSN from an upper bound of the block's last change.
+	Ages []uint32
 }
 
 // CodeFields implements codec.Value.
@@ -242,6 +244,9 @@ func (v *ChangePage) CodeFields(c *codec.Codec) {
 	codec.CodeBytes(c, &v.Deltas)
 	codec.CodeInteger(c, &v.NextBlock)
 	codec.CodeBool(c, &v.IsLastPage)
+	if c.HasVersion(version6) {
+		codec.CodeSlice(c, &v.Ages, codec.CodeInteger)
+	}
 }
 
 // GetType implements Message.

@@ -212,7 +212,11 @@ func (h *History) VerifyCurrent(store shardstore.Interface) error {
 	if state, _ := store.GetState(h.Key); state.AppliedLSN != h.GetLSN() || state.BlockCount != uint64(h.GetBlockCount()) {
 		return fmt.Errorf("replica has state %+v, expected version %d with %d blocks", state, h.GetLSN(), h.GetBlockCount())
 	}
-	return h.requireNoLostBlocks(h.VerifyReplica(store))
+	if err := h.requireNoLostBlocks(h.VerifyReplica(store)); err != nil {
+		return err
+	}
+	_, err := h.ListChangedBlocks(store, h.GetLSN()*3/4)
+	return err
 }
 
 func (h *History) requireNoLostBlocks(lostBlocks []uint64, err error) error {
