@@ -18,6 +18,8 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The client's cache, read-ahead and memory budget](client-cache.md)
 - [The client's work in a commit](client-commit-path.md)
 - [The disk cache](disk-cache.md)
+- [Proving a position, and finding the changes since](positions.md)
+- [A budget for speculative reads](speculative-reads.md)
 - [The client on data far larger than its cache](client-miss-path.md)
 - [Fewer round trips for cold reads](client-reads.md)
 - [The structure of the client](client-structure.md)
