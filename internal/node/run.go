@@ -86,7 +86,10 @@ func runProcess(
 			MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20)),
 			FoldConcurrency: runtime.GOMAXPROCS(0) / 2,
 		},
-		RepairOptions:      repair.Options{CoreCount: runtime.GOMAXPROCS(0), RepairRate: configuration.RepairMiBPerSecond << 20, ScrubRate: configuration.ScrubMiBPerSecond << 20},
+		RepairOptions: repair.Options{
+			CoreCount: runtime.GOMAXPROCS(0), RepairRate: configuration.RepairMiBPerSecond << 20,
+			GuaranteedRate: configuration.GuaranteedRepairMiBPerSecond << 20, ScrubRate: configuration.ScrubMiBPerSecond << 20,
+		},
 		Monitors:           configuration.ListMonitorEndpoints(),
 		EncodeRevocations:  revocations.EncodeForPrefix,
 		GetProcessCounters: func() []wire.Counter { return getProcessCounters(server.Load()) },

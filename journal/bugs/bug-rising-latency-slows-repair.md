@@ -12,4 +12,6 @@
 
 **Cost.** None, because nothing has changed. The bug keeps repair at an eighth of the time, with one page in progress, while the latency rises.
 
-**Test.** `TestKnownBugRisingLatencyKeepsRepairSlow`.
+**Since 0.4.0** it concerns only rebalancing and drains, because missing copies have a [guaranteed rate](../guaranteed-repair-rate.md).
+
+**Test.** `TestKnownBugRisingLatencyKeepsRebalancingSlow`.

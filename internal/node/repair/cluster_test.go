@@ -52,6 +52,8 @@ type testNode struct {
 	isServingCommits atomic.Bool
 	// hasSlowLists delays each list by a second after it is built.
 	hasSlowLists atomic.Bool
+	// readChanges, unless it is nil, answers the node's requests for pages, each in its own goroutine.
+	readChanges atomic.Pointer[func(source *testNode, request *wire.ReadChanges) (*wire.ChangePage, error)]
 }
 
 func startCluster(t *testing.T, options repair.Options) *testCluster {
@@ -131,6 +133,10 @@ func (c testNetwork) Send(endpoint transport.Endpoint, _ transport.TrafficClass,
 			time.Sleep(time.Second)
 		}
 	case *wire.ReadChanges:
+		if readChanges := c.nodes[c.sender].readChanges.Load(); readChanges != nil {
+			go func() { completion.Complete(new(wire.NewReply((*readChanges)(node, request))), nil) }()
+			return
+		}
 		reply = wire.NewReply(node.store.ReadChanges(request))
 	case *wire.ReadHint:
 		reply = wire.NewReply(node.hints.ReadHint(request))

@@ -14,10 +14,13 @@ import (
 
 const (
 	// The share is the mean number of pages in progress beside commits; see journal/rebuilds.md.
-	// minShare lets a rebuild end on a machine where any repair raises the latency. It gives an eighth of the time, including the pauses.
+	// minShare lets rebalancing end on a machine where any repair raises the latency. It gives an eighth of the time, including the pauses.
 	minShare     = 1.0 / 8 / activeFraction
 	initialShare = 1.0 / 4
-	maxShare     = workersPerQueue
+	maxShare     = largeTasksPerQueue
+	// A machine that serves hardly any requests starts at maxInitialShare instead. The first loadSampleDuration shows that.
+	maxInitialShare    = maxShare / 2
+	loadSampleDuration = 50 * time.Millisecond
 	// Each comparison multiplies the share by one of these.
 	shareIncrease = 1.25
 	shareDecrease = 0.75
@@ -78,6 +81,15 @@ func (f *feedback) getShare() (share float64, isLimited bool) {
 	return share, isLimited || f.options.IsServingCommits()
 }
 
+// chargePage returns the interval that the share gives a page on which the node has worked for workTime.
+func (f *feedback) chargePage(workTime time.Duration) time.Duration {
+	f.workTime.Add(int64(workTime))
+	if share, isLimited := f.getShare(); isLimited {
+		return time.Duration(float64(workTime) / share)
+	}
+	return 0
+}
+
 // requestPage keeps the measurement running, and returns the end of the latest pause.
 func (f *feedback) requestPage() (pauseEnd time.Time) {
 	channels.Notify(f.activity)
@@ -108,6 +120,9 @@ func (f *feedback) measureUntilIdle(ctx context.Context) {
 	machine := machineSampler{options: f.options}
 	resumed := machine.sampleLatencies(ctx)
 	f.recordLoad(machine.hasBusyNeighbor(), time.Time{})
+	startTime := time.Now()
+	_ = clock.Sleep(ctx, loadSampleDuration) // The loop checks ctx.
+	f.setInitialShare(&resumed, new(machine.sampleLatencies(ctx)), time.Since(startTime))
 	for idleCount := 0; idleCount < maxIdlePeriodCount; idleCount++ {
 		pauseStart := time.Now().Truncate(feedbackPeriod).Add(feedbackPeriod)
 		if clock.Sleep(ctx, time.Until(pauseStart)) != nil {
@@ -129,6 +144,21 @@ func (f *feedback) measureUntilIdle(ctx context.Context) {
 		samples.paused.AddInterval(&drained, &resumed)
 		f.scaleShare(samples.takeFactor())
 	}
+}
+
+// setInitialShare gives repair the time between the samples start and end in which the machine had no request in progress.
+// A light load has too few requests for a comparison within seconds, and leaves most of the machine unused.
+func (f *feedback) setInitialShare(start, end *wire.Latencies, duration time.Duration) {
+	var interval wire.Latencies
+	interval.AddInterval(start, end)
+	// Without a request, the samples say nothing: the failure may have stopped the commits for a moment.
+	if interval.CountSamples() == 0 {
+		return
+	}
+	idleFraction := 1 - float64(interval.Appends.Sum+interval.Reads.Sum)/float64(duration)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.share = max(initialShare, maxInitialShare*idleFraction)
 }
 
 // recordLoad pauses repair until pauseEnd if hasRequests.

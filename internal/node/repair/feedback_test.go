@@ -32,12 +32,21 @@ const pageTime, feedbackTestDuration = 4 * time.Millisecond, 20 * time.Second
 // measureFeedback runs pages of 4 ms beside a neighbor's requests, whose latency depends on the pages in progress.
 // It returns the mean number of those pages, and the mean latency.
 func measureFeedback(t *testing.T, computeLatency func(pageCount int64, elapsed time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
-	return measureFeedbackFor(t, feedbackTestDuration, 4*minBulkSize, computeLatency)
+	return measureFeedbackFor(t, feedbackTestDuration, computeLatency)
 }
 
-func measureFeedbackFor(t *testing.T, duration time.Duration, pageSize int, computeLatency func(int64, time.Duration) time.Duration) (
-	meanPageCount float64, meanLatency time.Duration,
-) {
+func measureFeedbackFor(t *testing.T, duration time.Duration, computeLatency func(int64, time.Duration) time.Duration) (float64, time.Duration) {
+	return measureLoad(t, feedbackLoad{duration, maxPageSize, time.Millisecond, false}, computeLatency)
+}
+
+type feedbackLoad struct {
+	duration        time.Duration
+	pageSize        int
+	requestInterval time.Duration
+	isMissingCopy   bool
+}
+
+func measureLoad(t *testing.T, load feedbackLoad, computeLatency func(int64, time.Duration) time.Duration) (meanPageCount float64, meanLatency time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		var appends latency.Histogram
 		var runningCount, finishedCount atomic.Int64
@@ -47,28 +56,29 @@ func measureFeedbackFor(t *testing.T, duration time.Duration, pageSize int, comp
 		shared := New(Options{
 			NodeID: 1, Network: neighborNetwork{&appends}, IsServingCommits: func() bool { return false }, GetMap: func() *placement.Map { return clusterMap },
 		}).feedback
-		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		ctx, cancel := context.WithTimeout(t.Context(), load.duration)
 		defer cancel()
 		var goroutines sync.WaitGroup
 		goroutines.Go(func() { shared.runMeasurements(ctx) })
-		pageThrottle, storePage := newThrottle(shared, math.MaxInt), func() (int, error) {
+		pageThrottle := newGuaranteedThrottle(shared, math.MaxInt, defaultGuaranteedRate, func() bool { return load.isMissingCopy })
+		storePage := func() (int, error) {
 			runningCount.Add(1)
 			defer runningCount.Add(-1)
-			return pageSize, clock.Sleep(ctx, pageTime)
+			return load.pageSize, clock.Sleep(ctx, pageTime)
 		}
-		for range workersPerQueue {
+		for range largeTasksPerQueue {
 			goroutines.Go(func() {
 				for pageThrottle.runPage(ctx, storePage) == nil {
 					finishedCount.Add(1)
 				}
 			})
 		}
-		for start := time.Now(); clock.Sleep(ctx, time.Millisecond) == nil; {
+		for start := time.Now(); clock.Sleep(ctx, load.requestInterval) == nil; {
 			appends.AddSample(computeLatency(runningCount.Load(), time.Since(start)))
 		}
 		goroutines.Wait()
 		total := appends.GetDistribution()
-		meanPageCount, meanLatency = float64(finishedCount.Load())*pageTime.Seconds()/duration.Seconds(), total.Sum/time.Duration(total.CountSamples())
+		meanPageCount, meanLatency = float64(finishedCount.Load())*pageTime.Seconds()/load.duration.Seconds(), total.Sum/time.Duration(total.CountSamples())
 	})
 	return meanPageCount, meanLatency
 }
@@ -78,21 +88,21 @@ func TestRepairSpeedsUpAfterLatencyRisesForAnotherReason(t *testing.T) {
 		return 2*time.Millisecond + min(elapsed, 2*time.Second)/500
 	}
 	pageCount, _ := measureFeedback(t, computeLatency)
-	require.Greater(t, pageCount, workersPerQueue/4.0)
-	pageCount, _ = measureFeedbackFor(t, 2*feedbackTestDuration, 4*minBulkSize, computeLatency)
-	require.Greater(t, pageCount, workersPerQueue/2.0)
+	require.Greater(t, pageCount, largeTasksPerQueue/4.0)
+	pageCount, _ = measureFeedbackFor(t, 2*feedbackTestDuration, computeLatency)
+	require.Greater(t, pageCount, largeTasksPerQueue/2.0)
 }
 
 // The baseline is a median of earlier pauses, and so stays below a latency that keeps rising.
-func TestKnownBugRisingLatencyKeepsRepairSlow(t *testing.T) {
-	pageCount, _ := measureFeedbackFor(t, 2*feedbackTestDuration, 4*minBulkSize, func(_ int64, elapsed time.Duration) time.Duration {
+func TestKnownBugRisingLatencyKeepsRebalancingSlow(t *testing.T) {
+	pageCount, _ := measureFeedbackFor(t, 2*feedbackTestDuration, func(_ int64, elapsed time.Duration) time.Duration {
 		return 2*time.Millisecond + elapsed/1000
 	})
 	var violation error
-	if pageCount <= workersPerQueue/2.0 {
-		violation = fmt.Errorf("repair has %.2f pages in progress, expected more than %d", pageCount, workersPerQueue/2)
+	if pageCount <= largeTasksPerQueue/2.0 {
+		violation = fmt.Errorf("repair has %.2f pages in progress, expected more than %d", pageCount, largeTasksPerQueue/2)
 	}
-	knownbug.ExpectFailure(t, "a latency that keeps rising for another reason slows repair", violation)
+	knownbug.ExpectFailure(t, "a latency that keeps rising for another reason slows rebalancing", violation)
 }
 
 func TestRepairStopsAtThePageCountThatRaisesLatency(t *testing.T) {
@@ -112,12 +122,38 @@ func TestRepairKeepsMinShareIfEveryPageRaisesLatency(t *testing.T) {
 	require.GreaterOrEqual(t, pageCount, 1.0/8)
 }
 
-func TestRepairKeepsMinRateInSpiteOfPauses(t *testing.T) {
-	const pageSize = 32 << 10
-	pageCount, _ := measureFeedbackFor(t, feedbackTestDuration, pageSize, func(pageCount int64, _ time.Duration) time.Duration {
-		return time.Duration(1+10*pageCount) * time.Millisecond
+func TestMissingCopiesKeepTheGuaranteedRateIfEveryPageRaisesLatency(t *testing.T) {
+	for name, test := range map[string]struct {
+		pageSize     int
+		expectedRate float64
+	}{
+		"fast disk": {maxPageSize, defaultGuaranteedRate},
+		"slow disk": {32 << 10, largeTasksPerQueue * (32 << 10) / pageTime.Seconds() / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pageCount, _ := measureLoad(t, feedbackLoad{feedbackTestDuration, test.pageSize, time.Millisecond, true}, func(pageCount int64, elapsed time.Duration) time.Duration {
+				return time.Duration(1+10*pageCount)*time.Millisecond + elapsed/100
+			})
+			rate := pageCount / pageTime.Seconds() * float64(test.pageSize)
+			require.GreaterOrEqual(t, rate, test.expectedRate)
+			require.Less(t, rate, 1.35*test.expectedRate)
+		})
+	}
+}
+
+func TestFeedbackAddsToTheGuaranteedRate(t *testing.T) {
+	pageCount, _ := measureLoad(t, feedbackLoad{feedbackTestDuration, maxPageSize, time.Millisecond, true}, func(int64, time.Duration) time.Duration {
+		return 2 * time.Millisecond
 	})
-	require.GreaterOrEqual(t, pageCount/pageTime.Seconds()*pageSize, float64(minRate))
+	require.Greater(t, pageCount/pageTime.Seconds()*maxPageSize, 4.0*defaultGuaranteedRate)
+}
+
+// The 100 requests per second of this load allow no comparison within the test.
+func TestLightLoadLeavesHalfOfTheIdleRateFromTheStart(t *testing.T) {
+	pageCount, _ := measureLoad(t, feedbackLoad{3 * time.Second, maxPageSize, 10 * time.Millisecond, true}, func(int64, time.Duration) time.Duration {
+		return 200 * time.Microsecond
+	})
+	require.InDelta(t, largeTasksPerQueue/2, pageCount, 0.5)
 }
 
 // More than one page builds a queue that takes many pauses to drain.

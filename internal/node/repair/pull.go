@@ -4,20 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 	"github.com/pumice-fleetworks/picket/internal/protocol/servertiming"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/internal/transport"
 )
 
 // maxPassCount bounds the transfers of one task, so that a busy shard cannot keep a worker.
 const maxPassCount = 8
-
-const maxFetchAttemptCount = 4
 
 var errLostBlock = errors.New("the source has lost a block")
 
@@ -90,12 +86,14 @@ func (r *Repairer) transferChanges(ctx context.Context, throttle *throttle, t *t
 				return err
 			}
 		}
-		return transfer.ApplyPage(page)
-	}
-	for !transfer.IsComplete() {
-		if err := r.pullPage(ctx, throttle, source, transfer.GetRequest(), storePage); err != nil {
-			return err
+		err := transfer.ApplyPage(page)
+		if err == nil {
+			r.rebuildMeter.recordPage(t.key, uint64(measurePage(page)), transfer.IsComplete())
 		}
+		return err
+	}
+	if err := r.pullPages(ctx, throttle, source, transfer, storePage); err != nil {
+		return err
 	}
 	r.transferCount.Add(1)
 	return nil
@@ -109,53 +107,6 @@ func checkNoLostBlock(page *wire.ChangePage) (err error) {
 		}
 	}
 	return err
-}
-
-// pullPage reads a page and passes it to storePage. The throttle waits
-// before the read, which keeps the page fresh, as the last pass of a catch-up needs.
-func (r *Repairer) pullPage(ctx context.Context, throttle *throttle, source *placement.Node, request *wire.ReadChanges, storePage func(*wire.ChangePage) error) error {
-	endCopy, err := r.options.BeginCopy(source.ID)
-	if err != nil {
-		return err
-	}
-	defer endCopy()
-	reserved, err := throttle.reservePage(ctx)
-	if err != nil {
-		return err
-	}
-	page, err := r.fetchPage(ctx, source, request)
-	if err != nil {
-		throttle.finishPage(reserved, 0, 0)
-		return err
-	}
-	size, start := measurePage(page), time.Now()
-	r.pulledBytes.Add(uint64(size))
-	err = storePage(page)
-	// Pages below minBulkSize share their flushes, so their time counts in part.
-	throttle.finishPage(reserved, size, time.Since(start)*time.Duration(min(size, minBulkSize))/minBulkSize)
-	return err
-}
-
-// fetchPage repeats a request that a busy source has dropped, since a failed transfer starts again at its first block.
-func (r *Repairer) fetchPage(ctx context.Context, source *placement.Node, request *wire.ReadChanges) (page *wire.ChangePage, err error) {
-	for range maxFetchAttemptCount {
-		page, err = transport.Fetch[*wire.ChangePage](ctx, r.options.Network, transport.GetNodeEndpoint(source), transport.ClassBulk, request)
-		if !errors.Is(err, wire.StatusOverloaded) {
-			break
-		}
-	}
-	return page, err
-}
-
-// measurePage counts whole blocks: the zeros that the encoding omits cost as much to store.
-func measurePage(page *wire.ChangePage) (size int) {
-	for rest := page.Deltas; len(rest) > 0; size += placement.BlockSize {
-		var err error
-		if _, rest, err = delta.ParseBlock(rest); err != nil {
-			break // The store reports it.
-		}
-	}
-	return size
 }
 
 // patchShard tries every source for every damaged range.

@@ -6,13 +6,18 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pumice-fleetworks/picket/internal/node/shardstore"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-const workersPerQueue = 8
+const (
+	largeTasksPerQueue = 8
+	// pagesPerQueue bounds the sum of task.pageCount over the running tasks. So four times as many small shards share their round trips and flushes.
+	pagesPerQueue = largeTasksPerQueue * maxPagesPerCopy
+)
 
 // task is the repair of one shard.
 type task struct {
@@ -25,7 +30,9 @@ type task struct {
 	maxWrittenLSN uint64
 	// blockCount is the largest size of the database that a peer has listed.
 	blockCount uint64
-	hints      hintSources
+	// pageCount is the number of pages that the task can have in flight.
+	pageCount int
+	hints     hintSources
 	// acceptsLostBlocks permits a copy of a block that the peers have lost, if no hint restores it.
 	acceptsLostBlocks bool
 	// hasExcessiveHints puts the task at the front of its queue.
@@ -52,22 +59,63 @@ func (t *task) getIntactVersion() uint64 {
 // taskQueue holds the tasks of the latest round that have not started.
 type taskQueue struct {
 	signal chan struct{}
+	// missingCount is the number of waiting and running tasks for missing copies.
+	missingCount atomic.Int64
 
 	mutex   sync.Mutex
 	waiting []task
-	running map[shardstore.Key]context.CancelFunc
+	running map[shardstore.Key]*runningTask
+	// pageCount is the sum of that field in running.
+	pageCount int
+}
+
+type runningTask struct {
+	cancel    context.CancelFunc
+	pageCount int
+	// isMissingCopy is from the latest round that had a task for the shard.
+	isMissingCopy bool
 }
 
 func newTaskQueue() *taskQueue {
-	return &taskQueue{signal: make(chan struct{}, 1), running: make(map[shardstore.Key]context.CancelFunc)}
+	return &taskQueue{signal: make(chan struct{}, 1), running: make(map[shardstore.Key]*runningTask)}
+}
+
+// stopTasks lets no further task start until replaceTasks.
+func (q *taskQueue) stopTasks() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiting = nil
 }
 
 func (q *taskQueue) replaceTasks(tasks []task) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	var missingCount int64
+	for index := range tasks {
+		if tasks[index].isMissingCopy() {
+			missingCount++
+		}
+	}
+	for _, running := range q.running {
+		if running.isMissingCopy {
+			missingCount++
+		}
+	}
+	q.missingCount.Store(missingCount)
 	if q.waiting = tasks; len(tasks) > 0 {
 		channels.Notify(q.signal)
 	}
+}
+
+// updateRunningTask reports whether the shard of t has a running task. The caller then calls replaceTasks.
+func (q *taskQueue) updateRunningTask(t *task) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	running := q.running[t.key]
+	if running != nil {
+		running.isMissingCopy = t.isMissingCopy()
+	}
+	return running != nil
 }
 
 func (q *taskQueue) isRunning(key shardstore.Key) bool {
@@ -91,12 +139,13 @@ func (q *taskQueue) isWaiting(key shardstore.Key) bool {
 func (q *taskQueue) startTask(ctx context.Context) (taskContext context.Context, next task, isFound bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.waiting) == 0 {
+	if len(q.waiting) == 0 || q.pageCount+q.waiting[0].pageCount > pagesPerQueue {
 		return nil, task{}, false
 	}
 	next, q.waiting = q.waiting[0], q.waiting[1:]
 	taskContext, cancel := context.WithCancel(ctx)
-	q.running[next.key] = cancel
+	q.running[next.key] = &runningTask{cancel, next.pageCount, next.isMissingCopy()}
+	q.pageCount += next.pageCount
 	if len(q.waiting) > 0 {
 		channels.Notify(q.signal)
 	}
@@ -106,7 +155,11 @@ func (q *taskQueue) startTask(ctx context.Context) (taskContext context.Context,
 func (q *taskQueue) finishTask(key shardstore.Key) (isDrained bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.running[key]()
+	running := q.running[key]
+	running.cancel()
+	if q.pageCount -= running.pageCount; running.isMissingCopy {
+		q.missingCount.Add(-1)
+	}
 	delete(q.running, key)
 	return len(q.waiting) == 0
 }
@@ -114,32 +167,55 @@ func (q *taskQueue) finishTask(key shardstore.Key) (isDrained bool) {
 func (q *taskQueue) cancelRunningTask(key shardstore.Key) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if cancel := q.running[key]; cancel != nil {
-		cancel()
+	if running := q.running[key]; running != nil {
+		running.cancel()
 	}
+}
+
+// taskRank orders a queue. A clone follows its origin, whose blocks it can share.
+type taskRank int
+
+const (
+	rankBlockingDamage taskRank = iota
+	rankExcessiveHints
+	rankMissingOrigin
+	rankMissingClone
+	rankRebalancedOrigin
+	rankRebalancedClone
+	taskRankCount
+)
+
+func (r *Repairer) rankTask(t *task) taskRank {
+	switch _, isBlocking := r.store.FindBlockingDamage(t.key); {
+	case isBlocking:
+		return rankBlockingDamage
+	case t.hasExcessiveHints:
+		return rankExcessiveHints
+	case t.isMissingCopy() && placement.IsOfOrigin(t.key.Name):
+		return rankMissingOrigin
+	case t.isMissingCopy():
+		return rankMissingClone
+	case placement.IsOfOrigin(t.key.Name):
+		return rankRebalancedOrigin
+	}
+	return rankRebalancedClone
 }
 
 // queueTasks replaces the waiting tasks. A shard has at most one running task, since a second would abort its transfer.
 func (r *Repairer) queueTasks(tasks []task) {
-	r.shortQueue.replaceTasks(nil)
-	r.copyQueue.replaceTasks(nil)
+	r.shortQueue.stopTasks()
+	r.copyQueue.stopTasks()
 	r.markStaleRelatives(tasks)
-	var blockingTasks, urgentTasks, originTasks, cloneTasks, shortTasks, copyTasks []task
+	var rankedTasks [taskRankCount][]task
 	for _, t := range tasks {
-		switch _, isBlocking := r.store.FindBlockingDamage(t.key); {
-		case isBlocking:
-			blockingTasks = append(blockingTasks, t)
-		case t.hasExcessiveHints:
-			urgentTasks = append(urgentTasks, t)
-		case placement.IsOfOrigin(t.key.Name):
-			originTasks = append(originTasks, t)
-		default:
-			cloneTasks = append(cloneTasks, t)
-		}
+		t.pageCount = int(min(1+estimateShardSize(r.options.Layout, t.blockCount)/maxPageSize, maxPagesPerCopy))
+		rank := r.rankTask(&t)
+		rankedTasks[rank] = append(rankedTasks[rank], t)
 	}
-	for _, t := range slices.Concat(blockingTasks, urgentTasks, originTasks, cloneTasks) {
+	var shortTasks, copyTasks []task
+	for _, t := range slices.Concat(rankedTasks[:]...) {
 		switch state, _ := r.store.GetState(t.key); {
-		case r.shortQueue.isRunning(t.key) || r.copyQueue.isRunning(t.key):
+		case r.shortQueue.updateRunningTask(&t) || r.copyQueue.updateRunningTask(&t):
 		case state.AppliedLSN == 0:
 			copyTasks = append(copyTasks, t)
 		default:

@@ -54,6 +54,8 @@ type Options struct {
 	Interval time.Duration
 	// RepairRate limits the bytes per second of blocks that the node pulls. By default only the feedback does.
 	RepairRate int
+	// GuaranteedRate is the bytes per second that missing copies get whatever the latency is, unless that exceeds half of the idle rate.
+	GuaranteedRate int
 	// MinRebuildSize is the size of the missing shards from which the node lets other nodes take over their groups.
 	MinRebuildSize uint64
 	// ScrubRate is the bytes per second that the scrubber reads. The default is the result of computeScrubRate.
@@ -78,7 +80,8 @@ type Repairer struct {
 	throttle    *throttle
 	roundSignal chan struct{}
 	copyRules   placement.CopyRuleCache
-	// laterPassThrottle is for the passes of a catch-up after the first. One must fit between two batches, so they do not queue behind copies.
+	// laterPassThrottle is for the passes of a catch-up after the first. One must fit between two batches,
+	// so they do not queue behind copies, and have the guaranteed rate also for rebalancing.
 	laterPassThrottle                    *throttle
 	sourceThrottle, verificationThrottle *throttle
 	// random is used by the rounds only.
@@ -87,7 +90,10 @@ type Repairer struct {
 	shortQueue, copyQueue *taskQueue
 	families              familyLocks
 
-	obsolete obsoleteShards
+	obsolete     obsoleteShards
+	rebuildMeter rebuildMeter
+	// missingRequestTime is that of a peer's latest request for a page of a missing copy, or nil.
+	missingRequestTime atomic.Pointer[time.Time]
 
 	// isInspected is set at the end of inspectShards.
 	isInspected atomic.Bool
@@ -121,6 +127,7 @@ func New(options Options) *Repairer {
 	}
 	options.Interval = cmp.Or(options.Interval, servertiming.DefaultRepairInterval)
 	options.RepairRate = cmp.Or(options.RepairRate, math.MaxInt)
+	options.GuaranteedRate = cmp.Or(options.GuaranteedRate, defaultGuaranteedRate)
 	options.InspectedBlockCount = cmp.Or(options.InspectedBlockCount, defaultInspectedBlockCount)
 	options.CoreCount = cmp.Or(options.CoreCount, 1)
 	options.ScrubPause = cmp.Or(options.ScrubPause, 30*time.Second)
@@ -133,9 +140,6 @@ func New(options Options) *Repairer {
 		options:              options,
 		store:                options.Store,
 		feedback:             feedback,
-		throttle:             newThrottle(feedback, options.RepairRate),
-		laterPassThrottle:    newThrottle(feedback, options.RepairRate),
-		sourceThrottle:       newThrottle(feedback, math.MaxInt),
 		verificationThrottle: newThrottle(feedback, math.MaxInt),
 		roundSignal:          make(chan struct{}, 1),
 		random:               rand.New(rand.NewPCG(options.Seed, 0)),
@@ -144,7 +148,10 @@ func New(options Options) *Repairer {
 		formerHolders:        make(map[placement.GroupIndex][]placement.NodeID),
 		unpatchable:          make(map[shardstore.Key]bool),
 	}
-	r.laterPassThrottle.firstPass, r.laterPassThrottle.minShare = r.throttle, 1
+	r.throttle = newGuaranteedThrottle(feedback, options.RepairRate, options.GuaranteedRate, r.hasMissingCopies)
+	r.sourceThrottle = newGuaranteedThrottle(feedback, math.MaxInt, receiversPerSource*options.GuaranteedRate, r.isSourceOfMissingCopies)
+	r.laterPassThrottle = newGuaranteedThrottle(feedback, options.RepairRate, options.GuaranteedRate, func() bool { return true })
+	r.laterPassThrottle.firstPass = r.throttle
 	return r
 }
 
@@ -159,7 +166,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	})
 	goroutines.Go(func() { r.runObsoleteChecks(ctx) })
 	goroutines.Go(func() { r.feedback.runMeasurements(ctx) })
-	for range workersPerQueue {
+	for range pagesPerQueue {
 		goroutines.Go(func() { r.runWorker(ctx, r.shortQueue) })
 		goroutines.Go(func() { r.runWorker(ctx, r.copyQueue) })
 	}
@@ -221,5 +228,5 @@ func (r *Repairer) GetCounters() []wire.Counter {
 	if size := r.storedSize.Load(); size != nil {
 		counters = append(counters, wire.Counter{Name: wire.StoredSizeCounter, Value: *size})
 	}
-	return counters
+	return append(counters, r.rebuildMeter.getCounters()...)
 }

@@ -66,6 +66,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 	r.mutex.Lock()
 	r.progress, r.rebuildSize = progress, rebuildSize
 	r.mutex.Unlock()
+	r.measureMissingCopies(tasks)
 	r.queueTasks(tasks)
 	return interval
 }

@@ -7,14 +7,27 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
-// maxSourceDelay keeps a throttled request well within servertiming.MaxAdmissionWait for those behind it.
-const maxSourceDelay = 500 * time.Millisecond
+const (
+	// maxSourceDelay keeps a throttled request well within servertiming.MaxAdmissionWait for those behind it.
+	maxSourceDelay = 500 * time.Millisecond
+	// receiversPerSource multiplies the guaranteed rate of a source. The busiest of 120 nodes is one of two sources for six groups of a lost node.
+	receiversPerSource = 3
+)
+
+// isSourceOfMissingCopies gives all requests the guaranteed rate, since those of rebalancing would otherwise delay the others in the same queue.
+func (r *Repairer) isSourceOfMissingCopies() bool {
+	requestTime := r.missingRequestTime.Load()
+	return requestTime != nil && time.Since(*requestTime) <= maxSourceDelay
+}
 
 // ReadChanges answers a peer's request. The peer cannot see this node's latency, so the pages of a
-// full copy wait for this node's share. Those of a later pass do not, since it must fit between two batches.
+// full copy wait for this node's throttle. Those of a later pass do not, since it must fit between two batches.
 func (r *Repairer) ReadChanges(ctx context.Context, request *wire.ReadChanges) (*wire.ChangePage, error) {
 	if request.Since > 0 {
 		return r.store.ReadChanges(request)
+	}
+	if !request.IsRebalancing {
+		r.missingRequestTime.Store(new(time.Now()))
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxSourceDelay)
 	defer cancel()

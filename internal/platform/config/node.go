@@ -44,6 +44,8 @@ type Node struct {
 	// RepairMiBPerSecond limits the rate at which the node copies shards, and ScrubMiBPerSecond sets that of its scrubber. 0 selects the default.
 	RepairMiBPerSecond int `json:"repair_mib_per_second,omitempty"`
 	ScrubMiBPerSecond  int `json:"scrub_mib_per_second,omitempty"`
+	// GuaranteedRepairMiBPerSecond is the rate that missing copies get whatever the latency of commits is. 0 selects the default.
+	GuaranteedRepairMiBPerSecond int `json:"guaranteed_repair_mib_per_second,omitempty"`
 }
 
 // LoadNode reads the node configuration at path.
@@ -83,6 +85,8 @@ func (n *Node) Validate() error {
 		return errors.New("monitors is empty, expected at least one address")
 	case n.RepairMiBPerSecond < 0 || n.RepairMiBPerSecond > maxMiBPerSecond:
 		return fmt.Errorf("repair_mib_per_second is %d, expected 0 to %d", n.RepairMiBPerSecond, maxMiBPerSecond)
+	case n.GuaranteedRepairMiBPerSecond < 0 || n.GuaranteedRepairMiBPerSecond > maxMiBPerSecond:
+		return fmt.Errorf("guaranteed_repair_mib_per_second is %d, expected 0 to %d", n.GuaranteedRepairMiBPerSecond, maxMiBPerSecond)
 	case n.ScrubMiBPerSecond < 0 || n.ScrubMiBPerSecond > maxMiBPerSecond:
 		return fmt.Errorf("scrub_mib_per_second is %d, expected 0 to %d", n.ScrubMiBPerSecond, maxMiBPerSecond)
 	case n.ReadCacheMiB != 0 && (n.ReadCacheMiB < minReadCacheMiB || n.ReadCacheMiB > maxReadCacheMiB):

@@ -85,6 +85,8 @@ var definitions = map[string]definition{
 	"repair_dropped_shards": defineCounter("Shard copies that repair has deleted."),
 	"repair_replayed_bytes": defineCounter("Bytes of missed checkpoint batches read from other members."),
 	"repair_share_percent":  defineGauge("Pages that repair may have in progress beside commits, on average and in hundredths."),
+	"repair_missing_bytes":  defineGauge("Estimated size of the missing shard copies that the node has yet to restore."),
+	"repair_rebuild_rate":   defineGauge("Bytes per second by which those have recently decreased."),
 	"shard_stored_bytes":    defineGauge("Estimated size of the node's shards."),
 	"repair_replayed_hints": defineCounter("Missed checkpoint batches applied from other members."),
 	"unverified_bytes":      defineGauge("Size of the blocks that the node has yet to verify since its start."),

@@ -96,6 +96,12 @@ func (g *GroupReport) CodeFields(c *codec.Codec) {
 // StoredSizeCounter names the size of a node's shards. A node of release 0.2.1 lacks it, and so does one that has not listed them yet.
 const StoredSizeCounter = "shard_stored_bytes"
 
+// These name the progress of a node's rebuild: the bytes that it has yet to copy, and the bytes per second. A node of release 0.3.1 lacks them.
+const (
+	MissingSizeCounter = "repair_missing_bytes"
+	RebuildRateCounter = "repair_rebuild_rate"
+)
+
 // Counter is a named measurement of a node.
 type Counter struct {
 	Name  string

@@ -211,6 +211,8 @@ type ReadChanges struct {
 	// KnownDigests, unless it is empty, has those of the sender's blocks from FirstBlock on.
 	// The page then covers at most these blocks, and holds the ones that differ.
 	KnownDigests []BlockDigest
+	// IsRebalancing says that the sender restores no missing copy, so the receiver need not guarantee a rate.
+	IsRebalancing bool
 }
 
 // CodeFields implements codec.Value.
@@ -219,7 +221,9 @@ func (r *ReadChanges) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.Shard)
 	codec.CodeInteger(c, &r.Since)
 	codec.CodeInteger(c, &r.FirstBlock)
-	codeDigests(c, &r.KnownDigests)
+	if codeDigests(c, &r.KnownDigests); c.HasVersion(version6) {
+		codec.CodeBool(c, &r.IsRebalancing)
+	}
 }
 
 // GetType implements Message.

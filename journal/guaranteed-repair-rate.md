@@ -1,0 +1,1 @@
+# A guaranteed rate for missing copies
