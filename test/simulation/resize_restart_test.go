@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
@@ -55,8 +56,8 @@ func TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup(t *testing.T) {
 	})
 }
 
-// F has never been in the group, so no stored generation proves its disk after a crash.
-func TestKnownBugNewMemberThatRestartsStopsItsGroup(t *testing.T) {
+// F has never been in the group, so no stored generation proves its disk after a crash. The row shows that it has never voted.
+func TestRegressionNewMemberThatRestartsRestoresItsGroup(t *testing.T) {
 	countUnavailableGroups := func(s *scenario, restartsNewMember bool) int {
 		s.createStripes()
 		s.drainMember('E')
@@ -80,12 +81,12 @@ func TestKnownBugNewMemberThatRestartsStopsItsGroup(t *testing.T) {
 		s.requireEqual("unavailable groups without the restart", countUnavailableGroups(s, false), 0)
 	})
 	runScenarioWith(t, useShortLossTimeouts, func(s *scenario) {
-		knownbug.ExpectFailure(t, "a new member that restarts stops its group", checkEqual(countUnavailableGroups(s, true), 0))
+		s.requireEqual("unavailable groups after the restart", countUnavailableGroups(s, true), 0)
 	})
 }
 
-// In a group of three, one lost disk suffices: A and the replaced C do not stand for a new member that may have voted.
-func TestKnownBugNewMemberThatRestartsStopsItsGroupOfThree(t *testing.T) {
+// A and the replaced C have every commit, because the new member has never voted.
+func TestRegressionNewMemberThatRestartsRestoresItsGroupOfThree(t *testing.T) {
 	countUnavailableGroups := func(s *scenario, restartsNewMember bool) int {
 		s.createStripes()
 		unblock := s.blockCatchUps()
@@ -103,6 +104,29 @@ func TestKnownBugNewMemberThatRestartsStopsItsGroupOfThree(t *testing.T) {
 		s.requireEqual("unavailable groups without the restart", countUnavailableGroups(s, false), 0)
 	})
 	runScenarioWith(t, useThreeNodes, func(s *scenario) {
-		knownbug.ExpectFailure(t, "a new member that restarts stops a group of three", checkEqual(countUnavailableGroups(s, true), 0))
+		s.requireEqual("unavailable groups after the restart", countUnavailableGroups(s, true), 0)
+	})
+}
+
+// D has caught up, but the monitors do not learn of it. A commit on B and D would be lost with their two disks, which D's next catch-up cannot see.
+func TestRuleNewMemberAcknowledgesNothingUntilItsChangeEnds(t *testing.T) {
+	runScenarioWith(t, useThreeNodes, func(s *scenario) {
+		s.createStripes()
+		owner := s.openOn("ABD")
+		unblockCatchUps := s.blockCatchUps()
+		s.replaceCWithD()
+		unblockReports := s.blockMessages(selector{client: s.getMember('D').name, types: []wire.Message{&wire.Heartbeat{}}})
+		unblockCatchUps()
+		s.requireSuccess("catch up on D", s.waitUntil(func() error { return checkEqual(s.isVoter('D'), true) }))
+		owner.requireCommit(1, "on A and B")
+		unblockA := s.blockMessages(selectTypes("A", &wire.Append{}))
+		s.requireError("commit on B and D", owner.fillBlocks(1, 1, 'p'), quorum.ErrUnknownOutcome)
+		owner.client.killProcess()
+		unblockA()
+		s.restartOnDisk('B', nil)
+		s.restartOnDisk('D', nil)
+		unblockReports()
+		s.requireSuccess("end the change", s.waitUntil(func() error { return checkEqual(s.isVoter('B') && s.isVoter('D'), true) }))
+		s.verifyOn("BD", owner)
 	})
 }

@@ -135,6 +135,7 @@ func (p *plan) fenceOwners(editor *placement.Editor, editGroup func(*placement.G
 		group := *row
 		if p.isAffected(group.Index) {
 			group.LossVersion, settings.LossVersion = editor.GetMap().Version, editor.GetMap().Version
+			group.IsNewMemberPassive = false // The recovery waits for votes while the planner ends no change.
 		}
 		editGroup(&group)
 		editor.SetGroup(group)

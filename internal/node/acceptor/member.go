@@ -81,8 +81,9 @@ func (m *Member) NeedsCatchUp(row *placement.Group, node placement.NodeID) bool 
 }
 
 // CheckVoter returns nil if node votes under the membership that began at generation joined.
+// A passive member that has caught up equals a voter that no request reaches.
 func (m *Member) CheckVoter(row *placement.Group, node placement.NodeID, joined uint64) error {
-	if member, _ := row.FindMember(node); member.Joined != joined || !m.IsVoter(row, node) {
+	if member, _ := row.FindMember(node); member.Joined != joined || !m.IsVoter(row, node) || row.IsPassive(member) {
 		return fmt.Errorf("%w: it does not vote in group %d at generation %d", wire.StatusNotReady, row.Index, row.Generation)
 	}
 	return nil

@@ -122,7 +122,7 @@ func (m *groupModel) runPlan() (isChanged bool) {
 func (m *groupModel) listQuorums() []nodeSet {
 	var voters nodeSet
 	for _, member := range m.getRow().Members {
-		if m.processes[member.Node].IsVoter(m.getRow(), member.Node) {
+		if m.processes[member.Node].CheckVoter(m.getRow(), member.Node, member.Joined) == nil {
 			voters |= newNodeSet(member.Node)
 		}
 	}
@@ -226,6 +226,23 @@ func (m *groupModel) checkHostLoss(host string) {
 	m.requireFullRedundancy()
 }
 
+// listCheckedStates returns m, and the state in which a new member that has never voted has restarted on an empty disk. That is no failure.
+func (m *groupModel) listCheckedStates() []*groupModel {
+	index := slices.IndexFunc(m.getRow().Members, m.getRow().HasNeverVoted)
+	if index < 0 {
+		return []*groupModel{m}
+	}
+	restarted, id := m.fork("restart the new member"), m.getRow().Members[index].Node
+	restarted.processes[id] = acceptor.Member{}
+	restarted.updateRecords(func(holders nodeSet) nodeSet { return holders &^ newNodeSet(id) })
+	restarted.editNodes(func(node *placement.Node) {
+		if node.ID == id {
+			node.BootVersion = m.current.Version + 1
+		}
+	})
+	return []*groupModel{m, restarted}
+}
+
 // countUsableNodes counts the nodes that are up and whose drain has not ended, at most two on a host.
 func (m *groupModel) countUsableNodes() (count int) {
 	listed := placement.ListNodes(slices.Concat(m.getRow().Members, m.getRow().Replaced))
@@ -310,7 +327,9 @@ func TestEveryStepOfAMemberChangeSurvivesTheLossOfAHost(t *testing.T) {
 			isVisited := map[string]bool{}
 			for queue := []*groupModel{newGroupModel(t, hosts[:placement.ReplicaCount])}; len(queue) > 0; queue = queue[1:] {
 				for _, host := range slices.Compact(slices.Sorted(slices.Values([]rune(hosts)))) {
-					queue[0].checkHostLoss(string(host))
+					for _, state := range queue[0].listCheckedStates() {
+						state.checkHostLoss(string(host))
+					}
 				}
 				for _, successor := range queue[0].listSuccessors(hosts) {
 					if key := successor.getKey(hosts); !isVisited[key] {

@@ -69,8 +69,11 @@ func (q *Quorum) isChangingSlotRead(answers Answers, sources []placement.NodeID)
 }
 
 // hasOwnAcknowledgements reports whether the disk of Self, a new member, has all that Self has acknowledged in the changing slot.
-// An earlier process may have voted before the monitors learned of it, and then lost its disk.
+// Unless the row excludes it, an earlier process may have voted, and then lost its disk.
 func (q *Quorum) hasOwnAcknowledgements() bool {
+	if self, _ := q.Row.FindMember(q.Self); q.Row.HasNeverVoted(self) {
+		return true
+	}
 	firstJoined := cmp.Or(q.Row.EarlierJoined, q.Row.ChangeGeneration)
 	return q.isOwnCopyCompleteSince(firstJoined) || q.hasRunSince(q.Self, firstJoined)
 }

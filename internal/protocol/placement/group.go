@@ -66,11 +66,16 @@ type Group struct {
 	LossVersion uint64
 	// RecoveredGeneration is the generation at which the last committed one of those recoveries has merged the logs.
 	RecoveredGeneration uint64
-	// ListsAllReplaced says that Replaced and EarlierJoined cover every membership of the changing slot, also one that a removal has ended.
+	// ListsAllReplaced says that Replaced and EarlierJoined cover every membership of the changing slot that may have voted, also one that a removal has ended.
 	// Release 0.2.1 sets it only for the removal of a single node, and would misread any other case.
 	ListsAllReplaced bool
 	// EarlierJoined is the Joined that the new member had in Replaced if it has returned from there, or 0.
 	EarlierJoined uint64
+	// IsNewMemberPassive says that the new member refuses every request that needs a voter until the change ends.
+	//
+	// Invariant: while it is set, the new member has acknowledged nothing since it joined, in any process. So no disk of that
+	// membership can have lost a vote. It is set only together with the membership, and clearing it is always safe.
+	IsNewMemberPassive bool
 }
 
 // CodeFields implements codec.Value. A new field goes at the end of the section.
@@ -86,6 +91,7 @@ func (g *Group) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &g.LossVersion)
 		codec.CodeInteger(c, &g.RecoveredGeneration)
 		codec.CodeInteger(c, &g.EarlierJoined)
+		codec.CodeBool(c, &g.IsNewMemberPassive)
 	})
 }
 
@@ -93,6 +99,14 @@ func (g *Group) CodeFields(c *codec.Codec) {
 func (g *Group) IsRemoval() bool {
 	return g.ChangeGeneration != 0 && !slices.ContainsFunc(g.Members, func(member Member) bool { return member.Joined == g.ChangeGeneration })
 }
+
+// IsPassive reports whether IsNewMemberPassive applies to member.
+func (g *Group) IsPassive(member Member) bool {
+	return g.IsNewMemberPassive && member.Joined == g.ChangeGeneration
+}
+
+// HasNeverVoted reports whether member has acknowledged nothing in the changing slot, also in an earlier membership.
+func (g *Group) HasNeverVoted(member Member) bool { return g.IsPassive(member) && g.EarlierJoined == 0 }
 
 // CountMajority returns the size of a majority of the members.
 func (g *Group) CountMajority() int { return len(g.Members)/2 + 1 }

@@ -161,6 +161,8 @@ func (p *planner) startChange(group Group, members []Member) Group {
 	if len(departed) > 0 && departed[0].Joined != group.ChangeGeneration {
 		// The change moves to another slot. All members that remain have caught up since the previous one.
 		group.endChange()
+	} else if len(departed) > 0 && group.HasNeverVoted(departed[0]) {
+		departed = nil // No catch-up needs its disk.
 	} else if len(departed) > 0 {
 		departed[0].Joined = cmp.Or(group.EarlierJoined, departed[0].Joined)
 	}
@@ -174,9 +176,10 @@ func (p *planner) startChange(group Group, members []Member) Group {
 	}
 	group.SourceCount = CountCatchUpSources(max(len(group.Members), len(members)))
 	group.Members, group.ChangeGeneration = members, p.editor.startChange()
+	group.IsNewMemberPassive = p.base.HasOwnershipVersion() && !group.IsRemoval()
 	return group
 }
 
 func (g *Group) endChange() {
-	g.ChangeGeneration, g.Replaced, g.ListsAllReplaced, g.EarlierJoined = 0, nil, false, 0
+	g.ChangeGeneration, g.Replaced, g.ListsAllReplaced, g.EarlierJoined, g.IsNewMemberPassive = 0, nil, false, 0, false
 }

@@ -66,7 +66,8 @@ func (m *Map) Reissue(version uint64) *Map {
 	}
 	for index, group := range next.Groups {
 		next.Groups[index] = new(*group)
-		next.Groups[index].Generation = version
+		// A later map, which is lost, may have let the new member vote.
+		next.Groups[index].Generation, next.Groups[index].IsNewMemberPassive = version, false
 	}
 	return &next
 }
