@@ -42,7 +42,12 @@ func (c *Client) RetryOperation(ctx context.Context, attempt func(context.Contex
 	for delay := timing.FirstRetryDelay; ; delay = c.increaseRetryDelay(delay) {
 		view := c.view.Load()
 		attemptCtx, cancelAttempt := WithLazyTimeout(ctx, attemptTimeout)
-		err := attempt(attemptCtx, view)
+		var err error
+		if attemptTimeout == timing.FirstAttemptTimeout {
+			err = attempt(attemptCtx, view)
+		} else {
+			err = c.runUntilNodeIsDown(attemptCtx, view, attempt)
+		}
 		if attemptCtx.Err() != nil {
 			attemptTimeout *= 2
 		}

@@ -32,7 +32,7 @@ type Progress struct {
 // Observer tells the planner what the map does not.
 type Observer interface {
 	GetProgress(group *Group, member Member) Progress
-	// IsOverdue reports whether node has been down for longer than a restart takes.
+	// IsOverdue reports whether node has been silent for the promote timeout.
 	IsOverdue(node NodeID) bool
 	// HasFreeSpace reports whether node can store more.
 	HasFreeSpace(node NodeID) bool

@@ -3,7 +3,7 @@
 //
 // The waits nest, so that a cheap remedy has time to work before a costly one starts:
 //
-//	HeartbeatInterval < HeartbeatTimeout < DefaultDownTimeout < DefaultPromoteTimeout < DefaultLostTimeout
+//	HeartbeatInterval < HeartbeatTimeout < DefaultDownTimeout < DefaultLostTimeout
 //
 // Every request timeout is below transport.CallTimeout. timing_test.go checks these relations, and the others that the comments state.
 package servertiming
@@ -32,9 +32,10 @@ const (
 	// DiskStallTimeout is the wait for a write after which a node withholds its heartbeats. The monitors' timeouts follow it.
 	DiskStallTimeout = 2 * time.Second
 	// These are the defaults of monitor.Timeouts.
-	DefaultDownTimeout    = 3 * time.Second
-	DefaultPromoteTimeout = 15 * time.Second
-	DefaultLostTimeout    = 5 * time.Minute
+	DefaultDownTimeout = 3 * time.Second
+	DefaultLostTimeout = 5 * time.Minute
+	// DefaultPromoteTimeout concerns only groups whose shards serve nothing until the promotion, so it adds no wait.
+	DefaultPromoteTimeout = DefaultDownTimeout
 )
 
 // New versions of the cluster map.

@@ -13,7 +13,7 @@ import (
 func TestDurationsKeepTheirOrder(t *testing.T) {
 	for relation, durations := range map[string][]time.Duration{
 		"heartbeat":   {max(MinHeartbeatInterval, TickInterval), HeartbeatInterval, min(HeartbeatTimeout, MapContentionPeriod)},
-		"failure":     {HeartbeatInterval + 2*HeartbeatTimeout, DefaultDownTimeout, DefaultPromoteTimeout, DefaultLostTimeout},
+		"failure":     {HeartbeatInterval + 2*HeartbeatTimeout, DefaultDownTimeout, DefaultLostTimeout},
 		"map version": {MapBatchDelay, DefaultDownTimeout / ChecksPerDownTimeout},
 		"map update":  {HeartbeatInterval, TimelyConfirmationDelay, HeartbeatTimeout, MapTransferTimeout, transport.CallTimeout},
 		"monitors":    {JoinRetryInterval, max(MonitorReportTimeout, StoreTimeout), transport.CallTimeout},
