@@ -158,12 +158,14 @@ func (p *planner) tracksReplaced(group *Group) bool {
 func (p *planner) startChange(group Group, members []Member) Group {
 	isInMembers := func(member Member) bool { return findMemberIndex(members, member.Node) >= 0 }
 	departed := slices.DeleteFunc(slices.Clone(group.Members), isInMembers)
-	if len(departed) > 0 && departed[0].Joined != group.ChangeGeneration {
+	switch {
+	case len(departed) == 0:
+	case departed[0].Joined != group.ChangeGeneration:
 		// The change moves to another slot. All members that remain have caught up since the previous one.
 		group.endChange()
-	} else if len(departed) > 0 && group.HasNeverVoted(departed[0]) {
+	case group.HasNeverVoted(departed[0]):
 		departed = nil // No catch-up needs its disk.
-	} else if len(departed) > 0 {
+	default:
 		departed[0].Joined = cmp.Or(group.EarlierJoined, departed[0].Joined)
 	}
 	group.ListsAllReplaced, group.EarlierJoined = p.tracksReplaced(&group), 0
