@@ -23,11 +23,13 @@ const (
 
 // monitorSet runs the monitors on one map store, which stands for etcd.
 type monitorSet struct {
-	cluster    *cluster
-	initialMap *placement.Map
-	store      monitortest.MemoryStore
-	emptyStore func()
-	endpoints  []transport.Endpoint
+	// omitsPassiveMembers makes each change start as below cluster version 4, or as in a restored map.
+	omitsPassiveMembers atomic.Bool
+	cluster             *cluster
+	initialMap          *placement.Map
+	store               monitortest.MemoryStore
+	emptyStore          func()
+	endpoints           []transport.Endpoint
 	// terms holds the leader term that each monitor believes it has, or 0.
 	terms    [monitorCount]atomic.Uint64
 	lastTerm atomic.Uint64
@@ -132,6 +134,11 @@ func (s monitorStore) AddDiskRecords(ctx context.Context, records wire.DiskRecor
 }
 
 func (s monitorStore) SaveMap(ctx context.Context, previous, next *placement.Map) error {
+	for _, group := range next.Groups {
+		if group.IsNewMemberPassive && s.set.omitsPassiveMembers.Load() {
+			group.IsNewMemberPassive = false
+		}
+	}
 	if err := clock.Sleep(ctx, mapSaveLatency); err != nil {
 		return err
 	}

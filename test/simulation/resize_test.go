@@ -201,7 +201,9 @@ func TestRuleAddedMemberThatHasVotedNeedsThreeSources(t *testing.T) {
 }
 
 // admitUnnoticed starts host, calls startChange, and returns when host votes. No heartbeat of its process reports that.
+// Only a member that is not passive can do so.
 func (s *scenario) admitUnnoticed(host *nodeHost, startChange func()) {
+	s.monitors.omitsPassiveMembers.Store(true)
 	unblockCatchUp := s.blockMessages(selector{client: host.name, types: []wire.Message{&wire.ListLocks{}}})
 	host.startProcess()
 	time.Sleep(registrationDelay)
