@@ -5,6 +5,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 ## Decisions and measurements
 
 - [Waiting for an absent node](absent-nodes.md)
+- [Two replicas fail at once](two-failed-replicas.md)
 - [Access control](access-control.md)
 - [What a hook in the host may do](host-hooks.md)
 - [The agent's transport](agent-transport.md)
@@ -86,6 +87,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [One recovery in place of accepted losses](recovery.md)
 - [A data directory that later releases must open](release-fixture.md)
 - [The rates of repair and scrubbing](repair-rates.md)
+- [A guaranteed rate for missing copies](guaranteed-repair-rate.md)
 - [Seeds with restores and recoveries](restore-seeds.md)
 - [Nodes that return, and copies of busy shards](returning-nodes.md)
 - [The space of a large rewrite](rewrite-space.md)

@@ -48,5 +48,25 @@ Reasoning had found a third before: a node that returns to the slot leaves `Repl
 ## Limits
 
 Four nodes on three hosts stop while the host with two is down, also without a change: two nodes cannot hold three copies.
-A new member that restarts before its first vote, beside a lost host, may have voted and lost its disk. The group then waits, as after any restart beside two stopped members.
-A node that rejoins its group is such a new member: its disk is no source until it has caught up. [With a watermark](bugs/bug-rejoined-member-stops-its-group.md) it counts its own copy after a restart too.
+A node that rejoins its group may have voted before, and lost that disk. So its disk is no source until it has caught up. [With a watermark](bugs/bug-rejoined-member-stops-its-group.md) it counts its own copy after a restart too.
+
+## A passive new member
+
+Seeds 34001328, 37001711, 37003870, 37019006 and 785000047 of release 0.3.1 all ended in one state. A group of three swaps a member, the new one restarts before its first catch-up, and another loses its disk.
+The third member and the replaced node have every commit. But the new member might have voted with the lost disk and then lost its own, and nothing could disprove that.
+
+**Invariant:** a new member acknowledges nothing while its row has `IsNewMemberPassive`. The planner sets that with the membership, and clears it when it ends the change, which it did anyway after the member's first report.
+So a blank new member has provably never voted, and a passive one that is swapped out need not stay in `Replaced`.
+
+| Option | Result |
+|---|---|
+| Trust the watermark of a blank disk | Not built. It does not cover a power loss |
+| Trust the disk because another one is already the group's bad disk | Not built. Two bad disks would lose commits without an error |
+| Announce the first vote to the sources, which store that | Not built. It needs a message, a stored format and a second round |
+| **Vote only after the change has ended** | One flag, and no further map version. Only `CheckVoter` reads it, so the member equals a voter whose requests are lost, which every rule already allows |
+
+The cost is one heartbeat and one map version before the first vote. If the monitors fail within that time, the member does not vote until they return.
+Clearing the flag is always safe. A restored map and a recovery do so, and it is never set below cluster version 4. The evidence from boot versions remains for those cases.
+
+The model now also restarts a passive member on an empty disk before each loss of a host. It has 763 and 664 states, and loses a record if `CheckVoter` ignores the flag.
+The five seeds pass, but the change also alters their schedules. `TestRegressionNewMemberThatRestartsRestoresItsGroupOfThree` has their state.

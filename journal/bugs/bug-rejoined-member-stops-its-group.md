@@ -14,7 +14,7 @@ A new member counts its own copy only if it has all that it has acknowledged in 
 
 The [watermark](../watermark.md) proves the same for a disk. The generation of the last catch-up on a proven disk now counts as that of the running process.
 
-Recording each first vote in the map was not built. It would also cover a power loss of a member that has never voted, but each new member would need the monitors before its first vote.
+Recording each first vote in the map was not built then. It would also cover a power loss of a member that has never voted, but each new member would need the monitors before its first vote.
 
 ## Cost
 
@@ -22,10 +22,9 @@ None was measured. No message or format changes.
 
 ## What remains
 
-The group still waits if the new member has lost power, or has never been in the group. Nothing then tells its disk from one that has lost a vote. `TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup` and `TestKnownBugNewMemberThatRestartsStopsItsGroup` show the two cases.
+The group still waits if the rejoined member has lost power. Nothing then tells its disk from one that has lost a vote of its earlier membership. `TestKnownBugRejoinedMemberThatLosesPowerStopsItsGroup` shows that.
 
-Seeds 34001328 and 785000047 of `TestSeeds` reach it in a group of three, where one lost disk suffices: a new member restarts before its first catch-up, and another member is then wiped.
-`TestKnownBugNewMemberThatRestartsStopsItsGroupOfThree` shows that. No fix was built.
+Release 0.4.0 has fixed the case of a member that has never been in the group: it is [passive](../member-changes.md#a-passive-new-member) until its change ends.
 
 ## Tests
 
