@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
-	"github.com/pumice-fleetworks/picket/internal/client/diskcache/diskcachetest"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
@@ -57,7 +55,7 @@ func (c *cluster) startClient(name string, limits volume.Limits, random generato
 		started.process, started.quorumClient = p, quorumClient
 		volumeOptions := volume.Options{Limits: limits, TemporaryDirectory: c.spillDirectory, Logger: options.Logger}
 		if c.HasDiskCaches {
-			volumeOptions.DiskCache = diskcachetest.NewCache(p.ctx, diskcache.MinSize<<random.IntN(7), diskcachetest.DrawFaults(random.Uint64(), drawElement(random, 0, 0.01, 0.1)))
+			volumeOptions.DiskCache = c.startDiskCache(p.ctx, quorumClient, random)
 			defer func() { c.addCount("disk cache hits", volumeOptions.DiskCache.GetStatus().HitCount) }()
 		}
 		started.manager = volume.NewManager(quorumClient, volumeOptions)

@@ -67,6 +67,7 @@ type settings struct {
 	HasPurges bool
 	// HasDiskCaches gives each client a disk cache on a faulty disk.
 	HasDiskCaches bool
+	cacheDisks    cacheDisks
 	// HasIncidents replaces the checks that assume one history with those of lossModel.
 	HasIncidents bool
 }

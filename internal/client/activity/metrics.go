@@ -41,6 +41,12 @@ func (m *Metrics) AddDiskCache(status diskcache.Status) {
 	m.diskCache.HitCount += status.HitCount
 	m.diskCache.WrittenCount += status.WrittenCount
 	m.diskCache.DroppedCount += status.DroppedCount
+	m.diskCache.MissCount += status.MissCount
+	m.diskCache.FilledCount += status.FilledCount
+	m.diskCache.EvictedCount += status.EvictedCount
+	m.diskCache.StaleCount += status.StaleCount
+	m.diskCache.UsedSize += status.UsedSize
+	m.diskCache.Size += status.Size
 	m.diskCache.ErrorCount += status.ErrorCount
 	m.diskCache.TimeoutCount += status.TimeoutCount
 }
@@ -60,6 +66,12 @@ func (m *Metrics) FormatText() string {
 	text.addMetric("disk_cache_dropped_bytes_total", "counter", "Bytes that the disk cache omitted because its write buffer was full.", m.diskCache.DroppedCount*placement.BlockSize)
 	text.addMetric("disk_cache_errors_total", "counter", "Failed I/O and wrong checksums in the disk cache.", m.diskCache.ErrorCount)
 	text.addMetric("disk_cache_timeouts_total", "counter", "Reads of the disk cache that timed out.", m.diskCache.TimeoutCount)
+	text.addMetric("disk_cache_misses_total", "counter", "Reads that the disk cache left to the nodes.", m.diskCache.MissCount)
+	text.addMetric("disk_cache_filled_bytes_total", "counter", "Bytes that fills added to the disk cache.", m.diskCache.FilledCount*placement.BlockSize)
+	text.addMetric("disk_cache_evicted_bytes_total", "counter", "Bytes that left the disk cache to make room.", m.diskCache.EvictedCount*placement.BlockSize)
+	text.addMetric("disk_cache_stale_bytes_total", "counter", "Bytes of the disk cache that other processes had changed.", m.diskCache.StaleCount*placement.BlockSize)
+	text.addMetric("disk_cache_used_bytes", "gauge", "Space of the disk cache's files, except those that other processes use.", m.diskCache.UsedSize)
+	text.addMetric("disk_cache_size_bytes", "gauge", "Configured size of the disk cache.", m.diskCache.Size)
 	text.addMetric("open_databases", "gauge", "Databases that the process owns.", m.databaseCount)
 	text.addMetric("backlog_bytes", "gauge", "Committed bytes that no checkpoint has written to stripes yet.", m.backlogBytes)
 	text.addMetric("slow_nodes", "gauge", "Nodes that the process finds slow.", m.slowNodeCount)

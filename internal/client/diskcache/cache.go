@@ -1,8 +1,12 @@
-// Package diskcache keeps the blocks that a blockcache.Cache evicts in an unlinked file on a local disk.
+// Package diskcache keeps blocks of databases on a local disk, in one sparse file for each database.
 //
-// The file is a circular log of blocks without any metadata. The index, in memory, has a keyed checksum of each block's key and content,
-// and a change of the block removes that entry. So whatever the disk returns is either the current content or a miss.
-// Only a Read waits for the disk, and for at most ReadTimeout. See journal/disk-cache.md.
+// Invariant: a read yields the content that a block has at the reader's position, or nothing, whatever the disk returns. It has two halves:
+//
+//  1. A valid slot was last written with the block's content at Database.position. Every change of the position invalidates the changed blocks.
+//  2. The index has a keyed checksum of each extent's table, which has one of each valid slot. So only that content passes a read.
+//
+// A stored index is such a pair of a position and checksums, so it stays true whatever happens to the data file later. Flushes and
+// file locks only save misses. See docs/design/disk-cache.md and journal/disk-cache.md.
 package diskcache
 
 import (
@@ -11,6 +15,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,144 +26,212 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
 const (
-	blockSize = placement.BlockSize
 	// MinSize is the smallest Options.Size.
-	MinSize = minSegmentCount * blockSize
-	// MaxSize is the largest. The index has 32 bits for a position, which must tell several passes over the file apart.
-	MaxSize = 1 << 30 * blockSize
-	// createTimeout bounds the wait of New for the file.
-	createTimeout = time.Second
+	MinSize = 16 * blockSize
+	// MaxSize is the largest.
+	MaxSize = 64 << 40
+	// DiskTimeout bounds the wait of an open or a close for the disk.
+	DiskTimeout = time.Second
+	// descriptorDivisor is the ratio of the process's limit to the data files that a cache keeps open.
+	descriptorDivisor = 4
 )
+
+// Directory is disk.CacheDirectory, or a simulation of it.
+type Directory interface {
+	OpenFile(name string, creates bool) (disk.CacheFile, error)
+	RemoveFile(name string) error
+	ListFiles() ([]string, error)
+	OpenReadQueue(notify func()) (disk.ReadQueue, error)
+	GetLimits() (maxFileSize, maxDescriptorCount int64)
+}
 
 // Options configures a Cache.
 type Options struct {
-	// Size is the number of bytes to which the file grows.
+	// Size is the space in bytes for the files of this process and those that no process uses.
 	Size int64
-	// CreateFile returns an empty file, and a queue for its reads that calls notify as disk.FileSystem.OpenReadQueue describes.
-	CreateFile func(notify func()) (disk.File, disk.ReadQueue, error)
+	// IsPersistent keeps the files. Without it they have no names, and no index is stored.
+	IsPersistent  bool
+	OpenDirectory func() (Directory, error)
+	// IsObsolete, unless it is nil, reports whether the database called name is known to have been deleted or replaced since position.
+	IsObsolete func(ctx context.Context, name string, position Position) bool
 	Logger     *slog.Logger
 }
 
 // Status has the counters of a Cache.
 type Status struct {
-	// HitCount, WrittenCount and DroppedCount are numbers of blocks. A block is dropped if the write buffer is full.
-	HitCount, WrittenCount, DroppedCount uint64
+	// These are numbers of blocks. A block is dropped if the write buffer is full, and stale if it has changed while the cache did not follow its database.
+	HitCount, WrittenCount, DroppedCount, FilledCount, EvictedCount, StaleCount uint64
+	// MissCount counts the lookups that have needed a node.
+	MissCount uint64
 	// ErrorCount counts failed I/O and wrong checksums, and TimeoutCount the reads that have exceeded ReadTimeout.
 	ErrorCount, TimeoutCount uint64
+	// UsedSize and Size are in bytes.
+	UsedSize, Size uint64
 }
 
 // Cache is safe for concurrent use.
 type Cache struct {
-	index     *index
-	log       blockLog
+	options Options
+	ctx     context.Context
+	cancel  context.CancelFunc
+	// directory and its limits are set before isOpen.
+	directory                     Directory
+	maxFileSize, maxOpenFileCount int64
+	isOpen                        atomic.Bool
+
 	scheduler readScheduler
 	readPool  sync.Pool
-	cancel    context.CancelFunc
-	hasher    blockHasher
+	writer    writer
+	space     space
+	filler    filler
+	// databasesByNamespace has each *Database with an owner.
+	databasesByNamespace sync.Map
+	// overdueCount counts the loads and saves that have been running for DiskTimeout.
+	openFileCount, overdueCount atomic.Int64
 
-	logger         *slog.Logger
+	// mutex precedes Database.mutex.
+	mutex sync.Mutex
+	// databases is in the order of their creation.
+	databases       []*Database
+	databasesByName map[string]*Database
+
 	warningLimiter *rate.Limiter
-
-	hitCount, writtenCount, droppedCount, errorCount atomic.Uint64
+	counters       struct{ hits, misses, written, dropped, filled, evicted, stale, errors atomic.Uint64 }
 }
 
 var _ blockcache.LowerTier = (*Cache)(nil)
 
-// New returns an empty cache. A wrong path or permission is an error. After any other failure of the disk, the cache stays empty.
+// New returns a cache. A wrong path or permission is an error. After any other failure of the disk, the cache stays empty.
 func New(options Options) (*Cache, error) {
 	if options.Size < MinSize || options.Size > MaxSize {
 		return nil, fmt.Errorf("the size is %d bytes, expected %d to %d", options.Size, MinSize, int64(MaxSize))
 	}
-	c := &Cache{logger: options.Logger, warningLimiter: rate.NewLimiter(rate.Every(time.Minute), 1)}
+	c := &Cache{options: options, databasesByName: map[string]*Database{}, warningLimiter: rate.NewLimiter(rate.Every(time.Minute), 1)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.readPool.New = func() any { return &Read{cache: c} }
-	c.log.initialize(uint64(options.Size / blockSize))
 	c.scheduler.hasWork = make(chan struct{}, 1)
+	c.space.initialize(options.Size / blockSize)
+	c.filler.initialize()
+	opened := make(chan error, 1)
+	go c.serveDirectory(opened)
 	var err error
-	if c.hasher, err = newBlockHasher(); err != nil {
-		return nil, err
-	}
-	if c.index, err = newIndex(c.log.capacity, &c.log.end); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	c.cancel = cancel
-	created := make(chan error, 1)
-	go c.serveFile(ctx, options, created)
 	select {
-	case err = <-created:
-	case <-time.After(createTimeout):
+	case err = <-opened:
+	case <-time.After(DiskTimeout):
 	}
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		cancel()
+		c.cancel()
 		return nil, err
 	}
 	return c, nil
 }
 
-// serveFile owns the file from its creation to the end of ctx and of all I/O.
-func (c *Cache) serveFile(ctx context.Context, options Options, created chan<- error) {
+// serveDirectory runs until Close and the end of all reads.
+func (c *Cache) serveDirectory(opened chan<- error) {
 	defer panics.Recover(c.reportError)
-	file, queue, err := options.CreateFile(c.scheduler.notify)
+	queue, err := c.openDirectory()
 	if err != nil {
 		c.reportError(err)
 	}
-	if created <- err; err != nil {
+	if opened <- err; err != nil {
 		return
 	}
-	var writer sync.WaitGroup
-	writer.Go(func() { c.writeSegments(ctx, file) })
-	c.scheduler.serveReads(ctx, file, queue)
-	writer.Wait()
+	c.startTask(c.runFills)
+	c.startTask(c.runSweeps)
+	if c.options.IsPersistent {
+		c.startTask(c.runSaves)
+	}
+	c.scheduler.serveReads(c.ctx, queue)
 	queue.Close()
-	_ = file.Close() // Its content is discarded.
-}
-
-func (c *Cache) writeSegments(ctx context.Context, file disk.File) {
-	defer panics.Recover(c.reportError)
-	for c.log.waitForSegment(ctx) {
-		// The entries of a failed write stay in the index until a read finds their checksums wrong.
-		if err := c.log.writeSegment(file); err != nil {
-			c.reportError(err)
-		} else {
-			c.writtenCount.Add(c.log.segmentBlockCount)
-		}
+	for _, d := range c.listDatabases() {
+		_ = d.runIO(context.Background(), func() error { d.closeFile(); return nil }) // It cannot fail.
 	}
 }
 
+func (c *Cache) openDirectory() (queue disk.ReadQueue, err error) {
+	if c.directory, err = c.options.OpenDirectory(); err != nil {
+		return nil, err
+	}
+	maxFileSize, maxDescriptorCount := c.directory.GetLimits()
+	if maxFileSize < c.options.Size {
+		return nil, fmt.Errorf("%w: RLIMIT_FSIZE (ulimit -f) is %d bytes, expected at least %d", fs.ErrPermission, maxFileSize, c.options.Size)
+	}
+	c.maxFileSize, c.maxOpenFileCount = maxFileSize, maxDescriptorCount/descriptorDivisor
+	queue, err = c.directory.OpenReadQueue(c.scheduler.notify)
+	c.isOpen.Store(err == nil)
+	return queue, err
+}
+
+func (c *Cache) startTask(run func()) {
+	go func() {
+		defer panics.Recover(c.reportError)
+		run()
+	}()
+}
+
+// reportError ignores nil, and the errors of a closed cache.
 func (c *Cache) reportError(err error) {
-	if errorCount := c.errorCount.Add(1); c.warningLimiter.Allow() {
+	if err == nil || c.ctx.Err() != nil {
+		return
+	}
+	if errorCount := c.counters.errors.Add(1); c.warningLimiter.Allow() {
 		// The caller can hold a volume's mutex, and the log can be on the same disk.
-		go c.logger.Warn("the disk cache has an error, so reads go to the cluster", "error", err, "error_count", errorCount)
+		go c.options.Logger.Warn("the disk cache has an error, so reads go to the cluster", "error", err, "error_count", errorCount)
 	}
 }
 
-// Close discards the file as soon as its I/O has ended. It does not wait for that.
+// Close closes the files as soon as their I/O has ended. It neither waits for that nor stores an index.
 func (c *Cache) Close() { c.cancel() }
+
+// IsPersistent returns that option.
+func (c *Cache) IsPersistent() bool { return c.options.IsPersistent }
+
+// IsHung reports whether a load or a save is overdue, so that nobody should wait for another.
+func (c *Cache) IsHung() bool { return c.overdueCount.Load() > 0 }
+
+// AcquireDatabase returns the cached blocks of name. It does not access the disk. The caller calls Release.
+func (c *Cache) AcquireDatabase(name string) *Database {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	d := c.databasesByName[name]
+	if d == nil {
+		d = newDatabase(c, name)
+		c.databasesByName[name], c.databases = d, append(c.databases, d)
+	}
+	d.userCount++
+	return d
+}
+
+func (c *Cache) listDatabases() []*Database {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.databases)
+}
 
 // StoreBlock implements blockcache.LowerTier.
 func (c *Cache) StoreBlock(key blockcache.Key, content []byte) {
-	hash := hashKey(key)
-	if _, isFound := c.index.findEntry(hash); isFound {
-		return
-	}
-	if position, isAppended := c.log.appendBlock(content); isAppended {
-		c.index.addEntry(hash, entry{position, c.hasher.computeChecksum(hash, content)})
-	} else {
-		c.droppedCount.Add(1)
+	if d, isFound := c.databasesByNamespace.Load(key.Namespace); isFound {
+		d.(*Database).StoreBlock(View{OwnerNamespace: key.Namespace}, key.Block, content, false)
 	}
 }
 
-// RemoveBlock implements blockcache.LowerTier. It also makes a copy in the write buffer unreachable.
-func (c *Cache) RemoveBlock(key blockcache.Key) { c.index.removeEntry(hashKey(key)) }
+// RemoveBlock implements blockcache.LowerTier.
+func (c *Cache) RemoveBlock(key blockcache.Key) {
+	if d, isFound := c.databasesByNamespace.Load(key.Namespace); isFound {
+		d.(*Database).changeBlock(key)
+	}
+}
 
 // GetStatus returns the counts since New.
 func (c *Cache) GetStatus() Status {
+	counters := &c.counters
 	return Status{
-		HitCount: c.hitCount.Load(), WrittenCount: c.writtenCount.Load(), DroppedCount: c.droppedCount.Load(),
-		ErrorCount: c.errorCount.Load(), TimeoutCount: c.scheduler.timeoutCount.Load(),
+		HitCount: counters.hits.Load(), MissCount: counters.misses.Load(), WrittenCount: counters.written.Load(), DroppedCount: counters.dropped.Load(),
+		FilledCount: counters.filled.Load(), EvictedCount: counters.evicted.Load(), StaleCount: counters.stale.Load(),
+		ErrorCount: counters.errors.Load(), TimeoutCount: c.scheduler.timeoutCount.Load(),
+		UsedSize: uint64(c.space.capacity-c.space.countFreePages()) * blockSize, Size: uint64(c.options.Size),
 	}
 }

@@ -1,8 +1,7 @@
 package diskcache_test
 
 import (
-	"bytes"
-	"encoding/binary"
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -16,140 +15,232 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
 	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/client/diskcache/diskcachetest"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
-	"github.com/pumice-fleetworks/picket/internal/protocol/delta/deltatest"
-	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
 
-const (
-	blockSize = placement.BlockSize
-	// capacity, in blocks, gives segments of 16 blocks and a write buffer of 64.
-	capacity = 256
-)
+const extentSize = (1 + extentBlockCount) * blockSize
 
-// generateBlock gives each odd version the XXH3 of the next one. Any other two differ throughout.
-func generateBlock(block, version uint64) []byte {
-	content := bytes.Repeat(binary.LittleEndian.AppendUint64(nil, block<<32|(version+1)/2), blockSize/8)
-	deltatest.SetCollidingFields(content[deltatest.FieldOffset:], uint16(version))
-	return content
+// machine has a simulated disk.
+type machine struct {
+	*diskcachetest.Disk
+	t           *testing.T
+	fault       atomic.Int32
+	deletedName atomic.Value
 }
 
-func getKey(block uint64) blockcache.Key { return blockcache.Key{Namespace: 1, Block: block} }
-
-type fixture struct {
-	*diskcache.Cache
-	t     *testing.T
-	fault atomic.Int32
-}
-
-func runWithCache(t *testing.T, run func(*fixture)) {
-	t.Helper()
+func runOnMachine(t *testing.T, test func(t *testing.T, m *machine)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{t: t}
-		f.Cache = diskcachetest.NewCache(t.Context(), capacity*blockSize, func() diskcachetest.Fault { return diskcachetest.Fault(f.fault.Load()) })
-		defer f.Close()
-		run(f)
+		m := &machine{t: t}
+		m.Disk = diskcachetest.NewDisk(0, func() diskcachetest.Fault { return diskcachetest.Fault(m.fault.Load()) })
+		test(t, m)
 	})
 }
 
-func (f *fixture) setFault(fault diskcachetest.Fault) { f.fault.Store(int32(fault)) }
-
-// storeBlocks is slow enough for a healthy disk.
-func (f *fixture) storeBlocks(first, end, version uint64) {
-	for block := first; block < end; block++ {
-		f.RemoveBlock(getKey(block))
-		f.StoreBlock(getKey(block), generateBlock(block, version))
-		time.Sleep(time.Millisecond)
-	}
-}
-
-func finishRead(read *diskcache.Read, visit func(block uint64, content []byte)) {
-	defer read.Release()
-	if finished := make(chan struct{}); read.Start(func() { close(finished) }) {
-		<-finished
-		read.VisitBlocks(visit)
-	}
-}
-
-// countHits reads the blocks at once, and checks their content.
-func (f *fixture) countHits(first, end, version uint64) (hitCount int) {
-	read := f.NewRead()
-	for block := first; block < end; block++ {
-		read.AddBlock(getKey(block))
-	}
-	finishRead(read, func(block uint64, content []byte) {
-		hitCount++
-		require.Equal(f.t, generateBlock(block, version), content)
+func (m *machine) startProcess(extentCount int64, isPersistent bool) (cache *diskcache.Cache, kill func()) {
+	ctx, cancel := context.WithCancel(m.t.Context())
+	cache = m.NewCache(ctx, diskcache.Options{
+		Size: extentCount * extentSize, IsPersistent: isPersistent,
+		IsObsolete: func(_ context.Context, name string, _ diskcache.Position) bool { return m.deletedName.Load() == name },
 	})
+	m.t.Cleanup(cache.Close)
+	return cache, func() { cancel(); cache.Close() }
+}
+
+func openOwner(t *testing.T, cache *diskcache.Cache, d *database) *owner {
+	o := attachOwner(cache, d)
+	require.True(t, o.resume(func() {}))
+	return o
+}
+
+func openWarmOwner(t *testing.T, cache *diskcache.Cache, d *database) *owner {
+	o := openOwner(t, cache, d)
+	_, err := o.blocks.Warm(t.Context())
+	require.NoError(t, err)
+	return o
+}
+
+func (o *owner) countHits(t *testing.T, blocks ...uint64) int {
+	hitCount, wrongCount := readBlocks(o.blocks, o.view, o.getHead(), blocks...)
+	require.Zero(t, wrongCount)
 	return hitCount
 }
 
-func TestCacheKeepsTheLatestBlocks(t *testing.T) {
-	t.Parallel()
-	runWithCache(t, func(f *fixture) {
-		const end = 3*capacity + 21
-		f.storeBlocks(0, end, 1)
-		require.Zero(f.t, f.countHits(0, end-capacity, 1))
-		require.Greater(f.t, f.countHits(end-capacity, end, 1), capacity*9/10)
-		require.False(f.t, f.NewRead().AddBlock(blockcache.Key{Namespace: 2, Block: end - 1}))
-		require.Zero(f.t, f.GetStatus().ErrorCount)
-	})
-}
-
-func TestRemovalInvalidatesWrittenAndQueuedBlocks(t *testing.T) {
-	t.Parallel()
-	runWithCache(t, func(f *fixture) {
-		f.storeBlocks(0, 16, 1)
-		f.setFault(diskcachetest.HungDisk)
-		f.storeBlocks(16, 40, 1)
-		f.setFault(diskcachetest.NoFault)
-		for block := uint64(0); block < 40; block += 2 {
-			f.RemoveBlock(getKey(block))
-		}
-		require.Equal(f.t, 20, f.countHits(0, 40, 1))
-		time.Sleep(diskcachetest.HangDuration)
-		require.Equal(f.t, 20, f.countHits(0, 40, 1))
-	})
-}
-
-func TestDamagedDiskGivesMissesAndRecovers(t *testing.T) {
-	t.Parallel()
-	for _, fault := range []diskcachetest.Fault{diskcachetest.FullDisk, diskcachetest.LostWrite, diskcachetest.ReadError, diskcachetest.FlippedBit} {
-		runWithCache(t, func(f *fixture) {
-			// Each version of a block has the same offset.
-			f.storeBlocks(0, capacity, 1)
-			f.setFault(fault)
-			f.storeBlocks(0, capacity, 2)
-			require.LessOrEqual(f.t, f.countHits(0, capacity, 2), capacity/2, "fault %d", fault)
-			require.Positive(f.t, f.GetStatus().ErrorCount, "fault %d", fault)
-			require.False(f.t, f.NewRead().AddBlock(getKey(capacity-1)), "fault %d", fault)
-			f.setFault(diskcachetest.NoFault)
-			f.storeBlocks(0, 32, 3)
-			require.Equal(f.t, 32, f.countHits(0, 32, 3), "fault %d", fault)
-		})
+func (o *owner) countAllHits(t *testing.T) int {
+	blocks := make([]uint64, o.getHead().countBlocks())
+	for index := range blocks {
+		blocks[index] = uint64(index)
 	}
+	return o.countHits(t, blocks...)
 }
 
-func TestHungDiskDelaysOnlyTheFirstRead(t *testing.T) {
-	t.Parallel()
-	runWithCache(t, func(f *fixture) {
-		f.storeBlocks(0, 32, 1)
-		f.setFault(diskcachetest.HungDisk)
-		startTime := time.Now()
-		for block := range uint64(100) {
-			require.Zero(f.t, f.countHits(0, 32, 1))
-			f.StoreBlock(getKey(32+block), generateBlock(32+block, 1))
+func (o *owner) updateBlocks(blocks ...uint64) {
+	o.commit(o.getHead().countBlocks(), blocks, true, func() {})
+}
+
+func TestUpdatedBlocksKeepTheirSlotsAndAKillLosesOnlyThem(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, kill := m.startProcess(2, true)
+		o := openWarmOwner(t, cache, createDatabase("a", 2*extentBlockCount))
+		for range 100 {
+			o.updateBlocks(3, 300)
+			time.Sleep(time.Second)
 		}
-		require.Equal(f.t, diskcache.ReadTimeout, time.Since(startTime))
-		require.Equal(f.t, diskcache.Status{WrittenCount: 32, DroppedCount: 36, TimeoutCount: 1}, f.GetStatus())
-		f.setFault(diskcachetest.NoFault)
-		time.Sleep(2 * diskcachetest.HangDuration)
-		require.Zero(f.t, f.countHits(0, 32, 1))
-		time.Sleep(3 * diskcachetest.HangDuration)
-		require.Equal(f.t, 96, f.countHits(0, 132, 1))
+		require.Equal(t, 2*extentBlockCount, o.countAllHits(t))
+		require.LessOrEqual(t, m.GetFiles().GetUsedBytes(), uint64(2*extentSize+2*blockSize))
+		kill()
+		cache, _ = m.startProcess(2, true)
+		require.Equal(t, 2*extentBlockCount-2, openOwner(t, cache, o.database).countAllHits(t))
+		require.Zero(t, cache.GetStatus().ErrorCount)
+	})
+}
+
+func TestHalfTheSizeServesHalfOfUniformReadsAndFollowsHotExtents(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		const extentCount, readCount = 32, 2000
+		cache, _ := m.startProcess(extentCount/2, false)
+		o, random := openOwner(t, cache, createDatabase("a", extentCount*extentBlockCount)), rand.New(rand.NewPCG(0, 0))
+		measureHitRate := func(drawBlock func() uint64) float64 {
+			hitCount := 0
+			for index := range 2 * readCount {
+				block := drawBlock()
+				hitCount += o.countHits(t, block) * (index / readCount)
+				o.updateBlocks(block)
+				time.Sleep(10 * time.Millisecond)
+			}
+			return float64(hitCount) / readCount
+		}
+		require.InDelta(t, 0.5, measureHitRate(func() uint64 { return random.Uint64N(extentCount * extentBlockCount) }), 0.05)
+		require.Less(t, o.fetchedCount.Load(), uint64(extentCount*extentBlockCount*3/4))
+		for _, firstBlock := range []uint64{0, extentCount * 3 / 4 * extentBlockCount} {
+			require.Greater(t, measureHitRate(func() uint64 { return firstBlock + random.Uint64N(extentCount/4*extentBlockCount) }), 0.99)
+		}
+		require.LessOrEqual(t, cache.GetStatus().UsedSize, cache.GetStatus().Size)
+	})
+}
+
+func TestOnlyABusyDatabaseIsFilledWhole(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, _ := m.startProcess(16, false)
+		idle, busy := openOwner(t, cache, createDatabase("idle", 4*extentBlockCount)), openOwner(t, cache, createDatabase("busy", 4*extentBlockCount))
+		idle.countHits(t, 0)
+		for block := range uint64(40) {
+			busy.countHits(t, block)
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(t, extentBlockCount, idle.fetchedCount.Load())
+		require.Equal(t, 4*extentBlockCount, busy.countAllHits(t))
+	})
+}
+
+func TestWarmDisplacesOtherDatabasesAndStopsAtTheSize(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, _ := m.startProcess(4, true)
+		closed := openWarmOwner(t, cache, createDatabase("closed", 3*extentBlockCount))
+		closed.close()
+		open := openWarmOwner(t, cache, createDatabase("open", 2*extentBlockCount))
+		require.Equal(t, 2*extentBlockCount, open.countAllHits(t))
+		closed = openOwner(t, cache, closed.database)
+		require.Equal(t, 2*extentBlockCount, closed.countAllHits(t))
+		closed.close()
+		large := openWarmOwner(t, cache, createDatabase("large", 200*extentBlockCount))
+		require.InDelta(t, 4*extentBlockCount, large.countAllHits(t), 8)
+		require.LessOrEqual(t, large.fetchedCount.Load(), uint64(5*extentBlockCount))
+		require.LessOrEqual(t, m.GetFiles().GetUsedBytes(), uint64(4*extentSize+4*blockSize))
+	})
+}
+
+func TestFilesFollowTheOwner(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		first, _ := m.startProcess(1, true)
+		second, _ := m.startProcess(1, true)
+		previous := openWarmOwner(t, first, createDatabase("a", extentBlockCount))
+		first.AcquireDatabase("a") // A reader keeps the files open.
+		next := attachOwner(second, previous.database)
+		require.False(t, next.resume(func() {}))
+		previous.close()
+		time.Sleep(2 * diskcache.LockRetryInterval)
+		require.True(t, next.resume(func() {}))
+		require.Equal(t, extentBlockCount, next.countAllHits(t))
+	})
+}
+
+func TestBlocksOfADeletedDatabaseAreRemoved(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		for _, isPersistent := range []bool{false, true} {
+			m.deletedName.Store("")
+			cache, _ := m.startProcess(4, isPersistent)
+			for _, name := range []string{"deleted", "kept"} {
+				openWarmOwner(t, cache, createDatabase(name, extentBlockCount)).close()
+			}
+			m.deletedName.Store("deleted")
+			time.Sleep(2 * time.Minute)
+			require.EqualValues(t, extentSize, cache.GetStatus().UsedSize)
+		}
+		require.Len(t, m.GetFiles().ListFiles(), 2)
+		m.deletedName.Store("kept")
+		m.startProcess(4, true)
+		time.Sleep(time.Second)
+		require.Empty(t, m.GetFiles().ListFiles())
+	})
+}
+
+func TestClosedDatabasesGiveUpTheirDescriptors(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		m.MaxDescriptorCount = 4
+		cache, _ := m.startProcess(4, false)
+		first, second := openWarmOwner(t, cache, createDatabase("a", 8)), openOwner(t, cache, createDatabase("b", 8))
+		_, err := second.blocks.Warm(t.Context())
+		require.ErrorContains(t, err, "RLIMIT_NOFILE")
+		first.close()
+		time.Sleep(time.Minute)
+		_, err = second.blocks.Warm(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, 8, second.countAllHits(t))
+	})
+}
+
+func TestFaultsAreCountedAndRepaired(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		for _, fault := range []diskcachetest.Fault{diskcachetest.FullDisk, diskcachetest.LostWrite, diskcachetest.ReadError, diskcachetest.FlippedBit} {
+			cache, _ := m.startProcess(1, false)
+			o := openWarmOwner(t, cache, createDatabase("a", 8))
+			m.fault.Store(int32(fault))
+			o.updateBlocks(1)
+			time.Sleep(10 * time.Millisecond)
+			require.Zero(t, o.countHits(t, 1), fault)
+			require.Positive(t, cache.GetStatus().ErrorCount, fault)
+			m.fault.Store(0)
+			time.Sleep(2 * time.Minute)
+			require.Equal(t, 8, o.countAllHits(t), fault)
+		}
+	})
+}
+
+func TestHungDiskDelaysOneRead(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, _ := m.startProcess(1, true)
+		o := openWarmOwner(t, cache, createDatabase("a", 8))
+		m.fault.Store(int32(diskcachetest.HungDisk))
+		startTime := time.Now()
+		for range 10 {
+			require.Zero(t, o.countHits(t, 2))
+			o.updateBlocks(1)
+		}
+		require.Equal(t, diskcache.ReadTimeout, time.Since(startTime))
+		require.EqualValues(t, 1, cache.GetStatus().TimeoutCount)
+		m.fault.Store(0)
+		time.Sleep(10 * diskcachetest.HangDuration)
+		require.Equal(t, 8, o.countAllHits(t))
+
+		startTime = time.Now()
+		for range 3 {
+			cache.AwaitDisk(func() { <-t.Context().Done() })
+			synctest.Wait()
+		}
+		require.Equal(t, diskcache.DiskTimeout, time.Since(startTime))
 	})
 }
 
@@ -157,68 +248,70 @@ func TestNewFailsOnlyForAWrongConfiguration(t *testing.T) {
 	t.Parallel()
 	for cause, expected := range map[error]error{syscall.EACCES: syscall.EACCES, syscall.ENOTDIR: syscall.ENOTDIR, syscall.EIO: nil, syscall.ENOSPC: nil, nil: nil} {
 		synctest.Test(t, func(t *testing.T) {
-			cache, err := diskcache.New(diskcache.Options{Size: capacity * blockSize, Logger: slog.New(slog.DiscardHandler), CreateFile: func(func()) (disk.File, disk.ReadQueue, error) {
+			cache, err := diskcache.New(diskcache.Options{Size: extentSize, Logger: slog.New(slog.DiscardHandler), OpenDirectory: func() (diskcache.Directory, error) {
 				if cause == nil {
 					<-t.Context().Done()
-					return nil, nil, syscall.EIO
+					return nil, syscall.EIO
 				}
-				return nil, nil, cause
+				return nil, cause
 			}})
 			if require.ErrorIs(t, err, expected); err == nil {
-				f := &fixture{Cache: cache, t: t}
-				f.storeBlocks(0, capacity, 1)
-				require.Zero(t, f.countHits(capacity/2, capacity, 1))
+				o := openOwner(t, cache, createDatabase("a", 8))
+				o.updateBlocks(1)
+				require.Zero(t, o.countAllHits(t))
+				_, err := o.blocks.Warm(t.Context())
+				require.ErrorIs(t, err, diskcache.ErrUnavailable)
 				cache.Close()
 			}
 		})
 	}
 }
 
-// The goroutines evict each other's blocks, and each changes the block that it has just read.
-func TestBothTiersStayCurrentOnARealDisk(t *testing.T) {
-	t.Parallel()
-	const size, blockCount = 8 * capacity * blockSize, 200
-	directory := filepath.Join(t.TempDir(), "cache")
-	cache, err := diskcache.New(diskcache.Options{Size: size, Logger: slog.Default(), CreateFile: func(notify func()) (disk.File, disk.ReadQueue, error) {
-		return disk.CreateUnlinked(directory, size, notify)
+func openRealCache(t testing.TB, path string, size int64, isPersistent bool) *diskcache.Cache {
+	cache, err := diskcache.New(diskcache.Options{Size: size, IsPersistent: isPersistent, Logger: slog.Default(), OpenDirectory: func() (diskcache.Directory, error) {
+		return disk.OpenCacheDirectory(path, isPersistent)
 	}})
 	require.NoError(t, err)
-	defer cache.Close()
-	memory, err := blockcache.New(16*blockSize, 0)
-	require.NoError(t, err)
-	memory.SetLowerTier(cache)
-	var workers sync.WaitGroup
-	for namespace := range uint64(4) {
-		workers.Go(func() {
-			var versions [blockCount]uint64
-			for random := rand.New(rand.NewPCG(namespace, 0)); cache.GetStatus().HitCount < 3000 && cache.GetStatus().ErrorCount == 0; {
-				key := blockcache.Key{Namespace: namespace, Block: random.Uint64N(blockCount)}
-				expected, read := generateBlock(key.Block, versions[key.Block]), cache.NewRead()
-				read.AddBlock(key)
-				finishRead(read, func(_ uint64, content []byte) {
-					if !bytes.Equal(content, expected) {
-						t.Errorf("block %+v starts with %x, expected %x", key, content[:8], expected[:8])
+	t.Cleanup(cache.Close)
+	return cache
+}
+
+// The databases evict each other's extents, and each changes the block that it has just read.
+func TestBlocksStayCurrentOnARealDisk(t *testing.T) {
+	t.Parallel()
+	for _, isPersistent := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), "cache")
+		cache := openRealCache(t, path, 5*extentSize, isPersistent)
+		var workers sync.WaitGroup
+		var owners []*owner
+		for seed, name := range []string{"a", "b", "c", "d"} {
+			o := openOwner(t, cache, createDatabase(name, 2*extentBlockCount))
+			owners = append(owners, o)
+			workers.Go(func() {
+				for random := rand.New(rand.NewPCG(uint64(seed), 0)); cache.GetStatus().HitCount < 3000 && cache.GetStatus().ErrorCount == 0; {
+					block := 4 * random.Uint64N(extentBlockCount/2)
+					if _, wrongCount := readBlocks(o.blocks, o.view, o.getHead(), block); wrongCount > 0 {
+						t.Errorf("block %d of %q is stale", block, name)
 					}
-				})
-				if random.IntN(4) > 0 {
-					memory.PutUnchanged(key, expected, blockcache.UsedOnce)
+					o.updateBlocks(block)
 				}
-				versions[key.Block]++
-				switch changed := generateBlock(key.Block, versions[key.Block]); random.IntN(8) {
-				case 0:
-					memory.Remove(key)
-				case 1:
-					memory.Put(key, changed, blockcache.Written)
-				default:
-					memory.Update(key, func(content []byte) { copy(content, changed) })
-				}
-			}
-		})
+			})
+		}
+		workers.Wait()
+		for _, o := range owners {
+			o.close()
+		}
+		require.Zero(t, cache.GetStatus().ErrorCount)
+		entries, err := os.ReadDir(path)
+		require.NoError(t, err)
+		require.Equal(t, isPersistent, len(entries) > 0)
 	}
-	workers.Wait()
-	require.NoError(t, memory.Close())
-	require.Zero(t, cache.GetStatus().ErrorCount)
-	entries, err := os.ReadDir(directory)
-	require.NoError(t, err)
-	require.Empty(t, entries)
+}
+
+func TestPersistentDirectoryMustBePrivate(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	require.NoError(t, os.Chmod(path, 0o777))
+	_, err := disk.OpenCacheDirectory(path, true)
+	require.ErrorIs(t, err, os.ErrPermission)
 }

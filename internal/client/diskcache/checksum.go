@@ -7,27 +7,37 @@ import (
 	"encoding/binary"
 )
 
-// blockHasher computes GMAC under a random key. After a lost write or a wrap of the log, the file can hold another content of
-// the same block, and rows could be chosen to give both one public checksum. No result leaves the process, so the nonce is constant.
-type blockHasher struct {
-	gcm   cipher.AEAD
-	nonce []byte
+// hasher computes GMAC under a random key. After a lost write, a slot can hold another content of the same block, and rows
+// could be chosen to give both one public checksum. No result leaves the cache's files, so the nonce is constant.
+type hasher struct {
+	key [aes.BlockSize]byte
+	gcm cipher.AEAD
 }
 
-func newBlockHasher() (blockHasher, error) {
-	key := make([]byte, aes.BlockSize)
-	_, _ = rand.Read(key) // It never returns an error.
-	block, err := aes.NewCipher(key)
+func generateHasher() *hasher {
+	var key [aes.BlockSize]byte
+	_, _ = rand.Read(key[:]) // It never returns an error.
+	return newHasher(key)
+}
+
+func newHasher(key [aes.BlockSize]byte) *hasher {
+	block, err := aes.NewCipher(key[:])
 	if err != nil {
-		return blockHasher{}, err
+		panic(err)
 	}
 	gcm, err := cipher.NewGCM(block)
 	if err != nil {
-		return blockHasher{}, err
+		panic(err)
 	}
-	return blockHasher{gcm, make([]byte, gcm.NonceSize())}, nil
+	return &hasher{key, gcm}
 }
 
-func (b blockHasher) computeChecksum(key keyHash, content []byte) uint64 {
-	return binary.LittleEndian.Uint64(b.gcm.Seal(nil, b.nonce, nil, content)) ^ key.Lo
+// hashBuffer saves computeChecksum its allocations.
+type hashBuffer struct {
+	nonce [12]byte
+	tag   [16]byte
+}
+
+func (h *hasher) computeChecksum(buffer *hashBuffer, content []byte) uint64 {
+	return binary.LittleEndian.Uint64(h.gcm.Seal(buffer.tag[:0], buffer.nonce[:], nil, content))
 }

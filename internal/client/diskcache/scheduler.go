@@ -78,11 +78,11 @@ func (s *readScheduler) abandonOverdueReads() {
 }
 
 // serveReads returns when ctx and all reads have ended.
-func (s *readScheduler) serveReads(ctx context.Context, file disk.File, queue disk.ReadQueue) {
+func (s *readScheduler) serveReads(ctx context.Context, queue disk.ReadQueue) {
 	defer context.AfterFunc(ctx, s.notify)()
 	var finished []*disk.Read
 	for {
-		s.submitReads(file, queue)
+		s.submitReads(queue)
 		finished = queue.Poll(finished[:0])
 		for _, fileRead := range finished {
 			if read := fileRead.Owner.(*Read); s.finishFileRead(read) {
@@ -96,12 +96,11 @@ func (s *readScheduler) serveReads(ctx context.Context, file disk.File, queue di
 	}
 }
 
-func (s *readScheduler) submitReads(file disk.File, queue disk.ReadQueue) {
+func (s *readScheduler) submitReads(queue disk.ReadQueue) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, read := range s.added {
 		for index := range read.fileReads {
-			read.fileReads[index].File = file
 			queue.AddRead(&read.fileReads[index])
 		}
 	}
@@ -115,6 +114,7 @@ func (s *readScheduler) finishFileRead(read *Read) (needsFinish bool) {
 	if read.pendingCount--; read.pendingCount > 0 {
 		return false
 	}
+	read.releaseFile()
 	if read.isAbandoned {
 		s.abandonedCount--
 		s.resumeTime = time.Now().Add(min(backoffFactor*time.Since(read.startTime), maxBackoff))

@@ -382,12 +382,14 @@ func (f *file) runPragma(name string) (string, error) {
 	case "picket_drop_cache":
 		f.database.volume.DropCache()
 		return "ok", nil
+	case "picket_warm_cache":
+		return f.warmDiskCache()
 	case "picket_metrics":
 		return FormatMetrics(), nil
 	case "picket_status":
 		return encodeStatus(f.database.volume.GetStatus())
 	default:
-		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_metrics, picket_drop_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
+		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_metrics, picket_drop_cache, picket_warm_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
 	}
 }
 

@@ -39,7 +39,7 @@ func (v *Volume) StartFetch(pending *AsyncFetch, offset int64, size int, waiter 
 	r, missed := v.reader, blockset.Range{First: uint64(offset / blockSize), End: uint64(offset+int64(size)+blockSize-1) / blockSize}
 	starter, isStarter := v.session.(readStarter)
 	if !isStarter || v.isClosed.Load() || offset < blockSize || missed.End > min(v.findTransfer(missed.First).End, v.state.countBlocks()) ||
-		!r.readAhead.NeedsOwnRequest(missed.First) {
+		!r.readAhead.NeedsOwnRequest(missed.First) || v.state.disk.startSync() != nil {
 		return false
 	}
 	blocks := blockset.Set{Range: r.readAhead.RecordMiss(missed)}

@@ -11,16 +11,18 @@ import (
 func (f *fetch) findOnDiskLocked() {
 	r := f.reader
 	// After Close, the next open may change the blocks of the namespace.
-	if r.manager.diskCache == nil || f.mode == fetchUncached || r.isClosed.Load() {
+	if r.state.disk == nil || f.mode == fetchUncached || f.mode == fetchToDisk || r.isClosed.Load() || len(f.activeChanges) == 0 {
 		return
 	}
-	f.diskRead = r.manager.diskCache.NewRead()
+	database := r.state.disk.database
+	defer func() { database.RecordLookup(max(f.missed.First, f.blocks.First), f.diskRead == nil) }()
+	f.diskRead = database.NewRead(r.state.disk.getViewLocked())
 	for offset := range f.activeChanges {
 		block := f.blocks.GetBlock(offset)
 		if !f.missed.IncludesBlock(block) && r.IsCached(block) {
 			continue
 		}
-		if !f.diskRead.AddBlock(r.state.getKey(block)) && f.isRequired(block) {
+		if !f.diskRead.AddBlock(block) && f.isRequired(block) {
 			f.releaseDiskRead()
 			return
 		}

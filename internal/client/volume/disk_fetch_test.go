@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,6 +20,7 @@ type diskCachedVolume struct {
 	*Volume
 	cluster *modelCluster
 	content []byte
+	disk    *diskcachetest.Disk
 	fault   atomic.Int32
 }
 
@@ -27,13 +29,19 @@ func openDiskCachedVolume(t *testing.T) *diskCachedVolume {
 	previous := takeOverVolume(t, v.cluster)
 	commitBytes(t, previous, v.content, 0)
 	closeVolume(t, previous)
-	limits := ComputeLimits(0)
-	limits.CacheSize = 8 * blockSize
-	diskCache := diskcachetest.NewCache(t.Context(), 512*blockSize, func() diskcachetest.Fault { return diskcachetest.Fault(v.fault.Load()) })
-	v.Volume = openTestVolume(t, v.cluster, startManagerWithDiskCache(t, limits, diskCache))
+	v.disk = diskcachetest.NewDisk(0, func() diskcachetest.Fault { return diskcachetest.Fault(v.fault.Load()) })
+	v.startProcess(t, t.Context(), false)
 	v.updateBlocks(t)
 	v.cluster.takeCallCounts()
 	return v
+}
+
+// startProcess opens the volume in a new process, which the end of ctx kills.
+func (v *diskCachedVolume) startProcess(t *testing.T, ctx context.Context, isPersistent bool) {
+	limits := ComputeLimits(0)
+	limits.CacheSize = 8 * blockSize
+	diskCache := v.disk.NewCache(ctx, diskcache.Options{Size: 512 * blockSize, IsPersistent: isPersistent})
+	v.Volume = openTestVolume(t, v.cluster, startManagerWithDiskCache(t, limits, diskCache))
 }
 
 // updateBlocks verifies and then changes each block, in an order that causes no read-ahead.
@@ -74,6 +82,51 @@ func TestDiskCacheIsDroppedAfterAnotherOwner(t *testing.T) {
 	})
 }
 
+func TestPersistentDiskCacheFetchesOnlyChangedBlocks(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"close", "kill", "power loss"} {
+		synctest.Test(t, func(t *testing.T) {
+			v := openDiskCachedVolume(t)
+			closeVolume(t, v.Volume)
+			ctx, kill := context.WithCancel(t.Context())
+			defer kill()
+			v.startProcess(t, ctx, true)
+			size, err := v.WarmDiskCache(t.Context())
+			require.NoError(t, err)
+			require.EqualValues(t, len(v.content), size)
+			changeBlock := func(owner *Volume, block int) {
+				require.NoError(t, readBlock(owner, block))
+				v.content[block*blockSize]++
+				commitBytes(t, owner, v.content[block*blockSize:][:blockSize], int64(block*blockSize))
+			}
+			changeBlock(v.Volume, 10)
+			expectedCount := 3
+			if end == "close" {
+				expectedCount--
+				closeVolume(t, v.Volume)
+			} else if checkContent(t, v.Volume, v.content); end == "power loss" {
+				time.Sleep(time.Second)
+				v.disk.ReplaceFiles(v.disk.GetFiles().Crash())
+			}
+			kill()
+			other := takeOverVolume(t, v.cluster)
+			changeBlock(other, 20)
+			changeBlock(other, 70)
+			closeVolume(t, other)
+			v.startProcess(t, t.Context(), true)
+			_, err = v.WarmDiskCache(t.Context())
+			require.NoError(t, err)
+			checkContent(t, v.Volume, v.content)
+			require.EqualValues(t, expectedCount, v.GetStatus().FetchedBlockCount, end)
+		})
+	}
+}
+
+func readBlock(v *Volume, block int) error {
+	_, err := v.ReadAt(make([]byte, blockSize), int64(block*blockSize))
+	return err
+}
+
 func TestDiskCacheDropsTruncatedBlocks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -109,7 +162,7 @@ func TestAsyncFetchReadsOnlyCurrentAndIntactBlocksFromDisk(t *testing.T) {
 	for event, fault := range map[string]diskcachetest.Fault{"none": 0, "commit": diskcachetest.SlowDisk, "corruption": diskcachetest.FlippedBit, "timeout": diskcachetest.HungDisk} {
 		synctest.Test(t, func(t *testing.T) {
 			v := openDiskCachedVolume(t)
-			synctest.Wait()
+			time.Sleep(time.Second)
 			held := &heldReadSession{modelSession: v.session.(*modelSession)}
 			v.session = held
 			v.fault.Store(int32(fault))

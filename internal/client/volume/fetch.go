@@ -27,6 +27,8 @@ const (
 	fetchToCache
 	// fetchSpeculative is fetchAhead for blocks that no statement needs yet.
 	fetchSpeculative
+	// fetchToDisk is fetchUncached for a fill of the disk cache. It calls receive under committedState.mutex, and only for blocks that are still current.
+	fetchToDisk
 )
 
 func (m fetchMode) isAhead() bool { return m == fetchAhead || m == fetchSpeculative }
@@ -36,6 +38,9 @@ func (m fetchMode) isAhead() bool { return m == fetchAhead || m == fetchSpeculat
 func (r *reader) fetchBlocks(blocks blockset.Set, missed blockset.Range, mode fetchMode, receive func(block uint64, content []byte)) error {
 	scratch := r.manager.blockPool.Get().(*[blockSize]byte)
 	defer r.manager.blockPool.Put(scratch)
+	if mode == fetchOnDemand || mode.isAhead() {
+		r.state.disk.awaitSync()
+	}
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
 		attempt := fetch{reader: r, blocks: blocks, snapshot: r.state.memtable.takeSnapshot(blocks, nil), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
@@ -150,7 +155,7 @@ func (f *fetch) buildRead(blocks blockset.Set, minVersion uint64) quorum.BlockRe
 		MinVersion:    minVersion,
 		MaxVersion:    f.head.LSN,
 		IsPrefetch:    f.mode != fetchOnDemand,
-		IsSpeculative: f.mode == fetchSpeculative,
+		IsSpeculative: f.mode == fetchSpeculative || f.mode == fetchToDisk,
 	}
 }
 
@@ -204,6 +209,12 @@ func (f *fetch) completeBlock(block pendingBlock, stored replicaBlock) (isValid 
 func (f *fetch) deliverBlock(block uint64, content []byte) {
 	if f.mode == fetchToCache {
 		f.cacheBlockLocked(block, content, blockcache.Missed)
+	} else if f.mode == fetchToDisk {
+		f.reader.state.mutex.Lock()
+		defer f.reader.state.mutex.Unlock()
+		if f.isCurrentLocked(block) {
+			f.receive(block, content)
+		}
 	} else if f.receive(block, content); f.mode != fetchUncached {
 		f.reader.state.mutex.Lock()
 		defer f.reader.state.mutex.Unlock()
@@ -211,18 +222,23 @@ func (f *fetch) deliverBlock(block uint64, content []byte) {
 	}
 }
 
+// isCurrentLocked reports whether block is unchanged since the snapshot, in a volume that is still open.
+func (f *fetch) isCurrentLocked(block uint64) bool {
+	// A reader's next transaction can be in another history, whose LSNs say nothing about this snapshot.
+	s := f.reader.state
+	return (s.memtable.head == f.head || s.readerGroup == nil && s.memtable.isUnchangedSince(block, f.head.LSN)) && !f.reader.isClosed.Load()
+}
+
 // cacheBlockLocked gives priority to a block in f.missed. It omits a block that a commit has changed since the snapshot.
 func (f *fetch) cacheBlockLocked(block uint64, content []byte, priority blockcache.Priority) {
-	// A reader's next transaction can be in another history, whose LSNs say nothing about this snapshot.
-	r := f.reader
-	isCurrent := r.state.memtable.head == f.head || r.state.readerGroup == nil && r.state.memtable.isUnchangedSince(block, f.head.LSN)
-	if isCurrent && !r.isClosed.Load() {
+	if r := f.reader; f.isCurrentLocked(block) {
 		if block < f.missed.First || block >= f.missed.End {
 			priority = blockcache.Prefetched
 		}
 		r.state.cache.PutUnchanged(r.state.getKey(block), content, priority)
 		if r.state.cachedVersion != nil {
 			r.state.readerGroup.addStripe(r.findChecksumRange(block).First, r.state.namespace.Load())
+			r.state.disk.storeLocked(block, content, false)
 		}
 	}
 }

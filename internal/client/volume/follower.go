@@ -37,6 +37,7 @@ func (m *Manager) OpenReader(ctx context.Context, name string) (*Volume, error) 
 	v, err := m.newVolume(ctx, readerSession{Reader: follower}, &quorum.Recovery{})
 	if err == nil {
 		v.follower, v.state.readerGroup = follower, m.adjustReaderCount(v.name, 1)
+		v.attachDiskCache(false)
 	}
 	return v, err
 }
@@ -54,6 +55,7 @@ func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 	head, _ := v.state.getHead()
 	_, _, isSnapshot := placement.SplitSnapshotName(v.name)
 	isFirstRead := head.LSN == 0
+	diskPosition := v.state.disk.getPosition()
 	log, err := v.follower.BeginRead(ctx)
 	if isSnapshot && !isFirstRead && errors.Is(err, quorum.ErrNotFound) {
 		return false, errSnapshotDeleted
@@ -78,6 +80,8 @@ func (v *Volume) BeginRead(ctx context.Context) (hasChanged bool, err error) {
 	}
 	if err != nil {
 		v.EndRead()
+	} else {
+		v.state.disk.beginRead(diskPosition, log)
 	}
 	return hasChanged, err
 }
@@ -100,6 +104,7 @@ func (v *Volume) closeReader() {
 	v.cancel()
 	v.reader.readAhead.WaitForRequests()
 	v.state.releaseVersion()
+	v.state.disk.detach()
 	v.manager.adjustReaderCount(v.name, -1)
 	v.state.releaseResources()
 	v.follower.ReleasePins()

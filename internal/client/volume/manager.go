@@ -35,7 +35,7 @@ type Options struct {
 	HasFixedCache bool
 	// SharesCache lets other processes map the cache.
 	SharesCache bool
-	// DiskCache, unless it is nil, receives the blocks that the cache evicts. Close closes it.
+	// DiskCache, unless it is nil, is the tier below the block cache. Close closes it.
 	DiskCache *diskcache.Cache
 	// Limits, unless it is the zero value, replaces ComputeLimits(MemoryBudget).
 	Limits Limits

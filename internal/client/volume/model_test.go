@@ -69,10 +69,11 @@ func runModel(t *testing.T, seed uint64) {
 	r := &modelRun{t: t, random: random, cluster: newModelCluster(t, seed, layout), versions: [][]byte{nil}, hasBulkLoads: seed/60%2 == 1}
 	r.cluster.maxLatency = 4 * time.Millisecond
 	r.cluster.failureRate = []float64{0, 0.02, 0.1}[random.IntN(3)]
+	cacheDisk := diskcachetest.NewDisk(seed, diskcachetest.DrawFaults(seed, float64(seed%3-1)/5))
 	for index := range r.managers {
 		var diskCache *diskcache.Cache
 		if seed%3 > 0 {
-			diskCache = diskcachetest.NewCache(t.Context(), diskcache.MinSize<<(seed%4), diskcachetest.DrawFaults(seed, float64(seed%3-1)/5))
+			diskCache = cacheDisk.NewCache(t.Context(), diskcache.Options{Size: diskcache.MinSize << (seed % 4), IsPersistent: seed%5 > 1})
 		}
 		r.managers[index] = startManagerWithDiskCache(t, generateLimits(random), diskCache)
 	}

@@ -29,6 +29,8 @@ type committedState struct {
 	memtable memtable
 	// cachedVersion is nil except in a reader's transaction.
 	cachedVersion *cachedVersion
+	// disk is nil without a disk cache.
+	disk *diskTier
 }
 
 // recoverState sets the state to that of recovery. It must precede every other use.
@@ -70,6 +72,7 @@ func (s *committedState) getSize() int64 { return s.size.Load() }
 func (s *committedState) addRecordLocked(position wire.Position, content commit) (isFirstRecord bool) {
 	previousSize := s.memtable.memorySize
 	s.memtable.addRecord(position, content)
+	s.disk.followRecordLocked()
 	s.size.Store(int64(position.Size))
 	s.accountMemtable(previousSize, s.memtable.memorySize)
 	return previousSize == 0
@@ -118,6 +121,11 @@ func (s *committedState) dropCache() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.dropCacheLocked()
+	s.disk.finishDropLocked()
 }
 
-func (s *committedState) dropCacheLocked() { s.namespace.Store(s.manager.lastNamespace.Add(1)) }
+func (s *committedState) dropCacheLocked() {
+	previous, namespace := s.namespace.Load(), s.manager.lastNamespace.Add(1)
+	s.disk.replaceNamespaceLocked(previous, namespace)
+	s.namespace.Store(namespace)
+}

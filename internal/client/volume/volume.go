@@ -89,6 +89,7 @@ func (m *Manager) newOwnedVolume(ctx context.Context, opened session, recovery *
 	if err != nil {
 		return nil, err
 	}
+	v.attachDiskCache(true)
 	if recovery.Checkpoint.FindBulkLoad(v.layout, recovery.Records...) != nil {
 		// While the database has an owner, only a stored checkpoint tells others which shard versions it needs.
 		v.checkpointer.isRequested = true
@@ -167,6 +168,7 @@ func (v *Volume) Close(ctx context.Context) error {
 	v.cancel()
 	v.reader.readAhead.WaitForRequests()
 
+	v.state.disk.detach()
 	final, head := v.state.releaseResources()
 	v.manager.addClosedVolume(closedVolume{name: v.name, namespace: v.state.namespace.Load(), position: v.session.MoveLogHome(head), epoch: v.session.GetStatus().Epoch})
 

@@ -19,7 +19,7 @@ const (
 )
 
 // maxCacheSizeMiB is diskcache.MaxSize.
-const maxCacheSizeMiB = 4 << 20
+const maxCacheSizeMiB = 64 << 20
 
 // Client is the content of client.json and admin.json.
 type Client struct {
@@ -36,6 +36,8 @@ type Client struct {
 	// CacheDirectory and CacheSizeMiB configure the process's disk cache. Without them it has none.
 	CacheDirectory string `json:"cache_directory,omitempty"`
 	CacheSizeMiB   int    `json:"cache_size_mib,omitempty"`
+	// HasPersistentCache keeps the disk cache's files for later processes.
+	HasPersistentCache bool `json:"persistent_cache,omitempty"`
 	// Share is the default of the URI parameter share. sqlitevfs/sharing.c reads it too.
 	Share string `json:"share,omitempty"`
 }
@@ -77,6 +79,9 @@ func (c *Client) Validate() error {
 	}
 	if c.CacheDirectory == "" && c.CacheSizeMiB != 0 {
 		return fmt.Errorf("cache_directory is empty, expected a directory for cache_size_mib %d", c.CacheSizeMiB)
+	}
+	if c.CacheDirectory == "" && c.HasPersistentCache {
+		return errors.New("cache_directory is empty, expected a directory for persistent_cache")
 	}
 	if c.CacheDirectory != "" && (c.CacheSizeMiB < 1 || c.CacheSizeMiB > maxCacheSizeMiB) {
 		return fmt.Errorf("cache_size_mib is %d, expected 1 to %d for cache_directory %q", c.CacheSizeMiB, maxCacheSizeMiB, c.CacheDirectory)
