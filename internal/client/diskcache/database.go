@@ -74,8 +74,9 @@ type Database struct {
 	// pendingBlocks are valid too. writeQueue has those that no flush has taken, and also invalidated ones.
 	pendingBlocks map[uint64]*pendingBlock
 	writeQueue    []*pendingBlock
-	// isWriting is set while a flush may change a table.
-	isWriting, isQueued, isModified bool
+	// writtenExtentNumber is 0, or 1 more than the index of the extent whose table a flush may be changing.
+	writtenExtentNumber  uint64
+	isQueued, isModified bool
 
 	source    Source
 	missCount int

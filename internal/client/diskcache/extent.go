@@ -71,7 +71,10 @@ func (b *bitmap) countBlocks() (count int) {
 // listExtentBlocks returns the blocks of an extent that are below endBlock.
 func listExtentBlocks(extentIndex, endBlock uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for block := extentIndex * extentBlockCount; block < min((extentIndex+1)*extentBlockCount, endBlock) && yield(block); block++ {
+		for block := extentIndex * extentBlockCount; block < min((extentIndex+1)*extentBlockCount, endBlock); block++ {
+			if !yield(block) {
+				return
+			}
 		}
 	}
 }

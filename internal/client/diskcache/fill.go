@@ -23,6 +23,8 @@ const (
 	fillRate = 256 << 20 / blockSize
 	// fillConcurrency is the number of extents in flight.
 	fillConcurrency = 8
+	// stripeExtentCount is that of the default stripe size.
+	stripeExtentCount = 4
 	// planExtentCount is the number of extents that one pass over the index selects.
 	planExtentCount = 256
 	// A pass follows a miss after minPlanDelay. The delay doubles with each pass that finds nothing to do.
@@ -255,6 +257,8 @@ func (c *Cache) fillExtents(ctx context.Context, plan []rankedExtent, limiter *r
 	var filledCount atomic.Int64
 	workers.SetLimit(fillConcurrency)
 	defer finishers.Wait()
+	// The extents of one stripe are on one node.
+	slices.SortStableFunc(plan, func(a, b rankedExtent) int { return cmp.Compare(a.index%stripeExtentCount, b.index%stripeExtentCount) })
 	sessions := map[*Database]*fillSession{}
 	for _, planned := range plan {
 		d, blocks := planned.database, planned.database.listMissingBlocks(planned.index)
@@ -267,7 +271,7 @@ func (c *Cache) fillExtents(ctx context.Context, plan []rankedExtent, limiter *r
 		if session == nil {
 			session = d.startFillSession(ctx)
 			sessions[d] = session
-			defer finishers.Go(session.close) //nolint:gocritic // Each session lasts for the whole plan.
+			defer finishers.Go(session.close) // Each session lasts for the whole plan.
 		}
 		if session.ctx.Err() == nil && limiter != nil && limiter.WaitN(ctx, len(blocks)) != nil {
 			break

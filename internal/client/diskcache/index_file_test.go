@@ -2,6 +2,7 @@ package diskcache
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ func FuzzDecodeIndex(f *testing.F) {
 	f.Add(seed[:len(seed)-sha256.Size])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		digest := sha256.Sum256(data)
-		data = append(data[:len(data):len(data)], digest[:]...)
+		data = append(slices.Clip(data), digest[:]...)
 		if index, err := decodeIndex(data); err == nil {
 			require.Equal(t, data, encodeIndex(index))
 		} else {

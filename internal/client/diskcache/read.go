@@ -125,9 +125,10 @@ func (r *Read) readRange(buffer []byte, offset int64) {
 }
 
 // VisitBlocks follows the call of finish. It passes the blocks with the right checksum to visit, and removes the others from the cache.
-func (r *Read) VisitBlocks(visit func(block uint64, content []byte)) {
+// isOvertaken says that a write to the same table may have spoiled the read, so that another one could succeed.
+func (r *Read) VisitBlocks(visit func(block uint64, content []byte)) (isOvertaken bool) {
 	if r.isAbandoned {
-		return
+		return false
 	}
 	for index := range r.tables {
 		r.tables[index].isValid = r.hasher.computeChecksum(&r.hashBuffer, r.tableContents[index*tableSize:][:tableSize]) == r.tables[index].checksum
@@ -136,10 +137,11 @@ func (r *Read) VisitBlocks(visit func(block uint64, content []byte)) {
 		if content := r.contents[index*blockSize:][:blockSize]; block.tableIndex == noTable || r.isAuthentic(block, content) {
 			r.cache.counters.hits.Add(1)
 			visit(block.index, content)
-		} else {
-			r.removeDamagedBlock(block)
+		} else if r.removeDamagedBlock(block) {
+			isOvertaken = true
 		}
 	}
+	return isOvertaken
 }
 
 func (r *Read) isAuthentic(block foundBlock, content []byte) bool {
@@ -148,25 +150,29 @@ func (r *Read) isAuthentic(block foundBlock, content []byte) bool {
 }
 
 // removeDamagedBlock does nothing if a write of this process can explain the wrong checksum.
-func (r *Read) removeDamagedBlock(block foundBlock) {
+func (r *Read) removeDamagedBlock(block foundBlock) (isOvertaken bool) {
 	d, table := r.database, r.tables[block.tableIndex]
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	resident := d.findResidentLocked(table.extentIndex)
-	if resident == nil || resident.tableChecksum != table.checksum || !resident.valid.hasBlock(block.index) || d.isWriting {
-		return
+	if resident == nil || !resident.valid.hasBlock(block.index) {
+		return false
+	}
+	if resident.tableChecksum != table.checksum || d.writtenExtentNumber == table.extentIndex+1 {
+		return true
 	}
 	if resident.valid.removeBlock(block.index); !table.isValid {
 		resident.valid = bitmap{}
 	}
 	if d.extents[table.extentIndex].isFilled = false; !d.isWritable { // Another process writes to the file.
-		return
+		return false
 	}
 	err := fmt.Errorf("block %d of database %q has a wrong checksum", block.index, d.name)
 	if index := slices.IndexFunc(r.fileReads, func(fileRead disk.Read) bool { return fileRead.Err != nil }); index >= 0 {
 		err = r.fileReads[index].Err
 	}
 	r.cache.reportError(err)
+	return false
 }
 
 func (r *Read) releaseFile() {

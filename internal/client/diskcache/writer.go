@@ -229,7 +229,7 @@ func (d *Database) writeExtent(queued []*pendingBlock, scratch *writeScratch) (e
 		return nil
 	}
 	previous, hasher := *d.findResidentLocked(index), d.hasher
-	d.isWriting = true
+	d.writtenExtentNumber = index + 1
 	d.mutex.Unlock()
 
 	table, hasTable, tableIndex := scratch.table[:], false, previous.currentTable
@@ -255,7 +255,7 @@ func (d *Database) writeExtent(queued []*pendingBlock, scratch *writeScratch) (e
 
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.isWriting, d.isModified = false, true
+	d.writtenExtentNumber, d.isModified = 0, true
 	// If the extent has been evicted meanwhile, it has no valid block, and none of blocks is pending.
 	resident := d.findResidentLocked(index)
 	if resident == nil || err != nil {

@@ -1,10 +1,16 @@
 package volume
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockset"
 )
+
+// maxDiskAttemptCount bounds the attempts of a fetch that the disk cache's own writes can make it repeat.
+const maxDiskAttemptCount = 3
+
+var errDiskOvertaken = errors.New("a write of the disk cache has overtaken the read")
 
 // findOnDiskLocked sets f.diskRead if the disk cache can save the fetch its request: it must have all missed blocks, or for a prefetch
 // all that are not in memory. The caller has held committedState.mutex since the snapshot, so the blocks have their content at f.head.
@@ -34,18 +40,19 @@ func (f *fetch) isRequired(block uint64) bool {
 	return f.missed.IncludesBlock(block) || f.missed == blockset.Range{} && !f.reader.IsCached(block)
 }
 
-// readDisk completes the pending blocks that f.diskRead yields.
-func (f *fetch) readDisk() {
+// readDisk completes the pending blocks that f.diskRead yields, and returns the result of diskcache.Read.VisitBlocks.
+func (f *fetch) readDisk() (isOvertaken bool) {
 	finished := make(chan struct{})
-	if f.diskRead.Start(func() { close(finished) }) {
-		<-finished
-		f.completeDiskBlocks()
+	if !f.diskRead.Start(func() { close(finished) }) {
+		return false
 	}
+	<-finished
+	return f.completeDiskBlocks()
 }
 
 // completeDiskBlocks follows the end of f.diskRead. It leaves no block pending unless a required one is.
-func (f *fetch) completeDiskBlocks() {
-	f.diskRead.VisitBlocks(func(block uint64, content []byte) {
+func (f *fetch) completeDiskBlocks() (isOvertaken bool) {
+	isOvertaken = f.diskRead.VisitBlocks(func(block uint64, content []byte) {
 		if offset := slices.IndexFunc(f.pending, func(pending pendingBlock) bool { return pending.index == block }); offset >= 0 {
 			f.pending = slices.Delete(f.pending, offset, offset+1)
 			f.reader.counters.diskCacheHits.Add(1)
@@ -55,6 +62,7 @@ func (f *fetch) completeDiskBlocks() {
 	if !slices.ContainsFunc(f.pending, func(pending pendingBlock) bool { return f.isRequired(pending.index) }) {
 		f.pending = slices.Delete(f.pending, 0, len(f.pending))
 	}
+	return isOvertaken
 }
 
 func (f *fetch) releaseDiskRead() {

@@ -30,14 +30,14 @@ func openDiskCachedVolume(t *testing.T) *diskCachedVolume {
 	commitBytes(t, previous, v.content, 0)
 	closeVolume(t, previous)
 	v.disk = diskcachetest.NewDisk(0, func() diskcachetest.Fault { return diskcachetest.Fault(v.fault.Load()) })
-	v.startProcess(t, t.Context(), false)
+	v.startProcess(t.Context(), t, false)
 	v.updateBlocks(t)
 	v.cluster.takeCallCounts()
 	return v
 }
 
 // startProcess opens the volume in a new process, which the end of ctx kills.
-func (v *diskCachedVolume) startProcess(t *testing.T, ctx context.Context, isPersistent bool) {
+func (v *diskCachedVolume) startProcess(ctx context.Context, t *testing.T, isPersistent bool) {
 	limits := ComputeLimits(0)
 	limits.CacheSize = 8 * blockSize
 	diskCache := v.disk.NewCache(ctx, diskcache.Options{Size: 512 * blockSize, IsPersistent: isPersistent})
@@ -90,7 +90,7 @@ func TestPersistentDiskCacheFetchesOnlyChangedBlocks(t *testing.T) {
 			closeVolume(t, v.Volume)
 			ctx, kill := context.WithCancel(t.Context())
 			defer kill()
-			v.startProcess(t, ctx, true)
+			v.startProcess(ctx, t, true)
 			size, err := v.WarmDiskCache(t.Context())
 			require.NoError(t, err)
 			require.EqualValues(t, len(v.content), size)
@@ -113,7 +113,7 @@ func TestPersistentDiskCacheFetchesOnlyChangedBlocks(t *testing.T) {
 			changeBlock(other, 20)
 			changeBlock(other, 70)
 			closeVolume(t, other)
-			v.startProcess(t, t.Context(), true)
+			v.startProcess(t.Context(), t, true)
 			_, err = v.WarmDiskCache(t.Context())
 			require.NoError(t, err)
 			checkContent(t, v.Volume, v.content)

@@ -12,11 +12,15 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/diskcache"
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 const (
 	// maxFillAttemptCount bounds the fetches of a block that commits or checkpoints keep overtaking.
 	maxFillAttemptCount = 3
+	// The delay after a refusal doubles between these.
+	minOverloadDelay = 10 * time.Millisecond
+	maxOverloadDelay = 2 * time.Second
 	// unsavedBatchCount is the number of blocks between two flushes of a close.
 	unsavedBatchCount = 256
 	// warmSyncTimeout bounds the wait of WarmDiskCache for a sync, or for the files that another process still has.
@@ -39,10 +43,7 @@ func (t *diskTier) fillBlocks(ctx context.Context, blocks []uint64) error {
 		blocks = slices.DeleteFunc(blocks, func(block uint64) bool { return t.isOwner && t.storeFromMemory(v.state.getKey(block)) })
 		requested, isStored := blockset.Set{List: blocks}, make([]bool, len(blocks))
 		for _, request := range (BlockScanner{Volume: v}).planRequests(blocks) {
-			if err := errors.Join(ctx.Err(), v.checkOpen()); err != nil {
-				return err
-			}
-			err := v.reader.fetchBlocks(request, request.Range, fetchToDisk, func(block uint64, content []byte) {
+			err := v.fetchWithinBudget(ctx, request, func(block uint64, content []byte) {
 				t.storeLocked(block, content, true)
 				isStored[requested.CountBelow(block)] = true
 			})
@@ -53,6 +54,19 @@ func (t *diskTier) fillBlocks(ctx context.Context, blocks []uint64) error {
 		blocks = slices.DeleteFunc(slices.Clone(blocks), func(block uint64) bool { return isStored[requested.CountBelow(block)] })
 	}
 	return nil
+}
+
+// fetchWithinBudget repeats a request while the nodes refuse it for their budget of speculative reads.
+func (v *Volume) fetchWithinBudget(ctx context.Context, blocks blockset.Set, receive blockVisitor) error {
+	for delay := minOverloadDelay; ; delay *= 2 {
+		if err := errors.Join(ctx.Err(), v.checkOpen()); err != nil {
+			return err
+		}
+		err := v.reader.fetchBlocks(blocks, blocks.Range, fetchToDisk, receive)
+		if !errors.Is(err, wire.StatusOverloaded) || delay > maxOverloadDelay || clock.Sleep(ctx, delay) != nil {
+			return err
+		}
+	}
 }
 
 // storeFromMemory is an eviction that keeps the block, so it is right for any owner of the namespace.

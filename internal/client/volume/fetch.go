@@ -44,6 +44,7 @@ func (r *reader) fetchBlocks(blocks blockset.Set, missed blockset.Range, mode fe
 	for attemptCount := 1; ; attemptCount++ {
 		r.state.mutex.Lock()
 		attempt := fetch{reader: r, blocks: blocks, snapshot: r.state.memtable.takeSnapshot(blocks, nil), missed: missed, mode: mode, receive: receive, scratch: scratch[:]}
+		attempt.repeatsDiskRead = attemptCount < maxDiskAttemptCount
 		attempt.findOnDiskLocked()
 		r.state.mutex.Unlock()
 		err := attempt.readBlocks()
@@ -51,7 +52,7 @@ func (r *reader) fetchBlocks(blocks blockset.Set, missed blockset.Range, mode fe
 		r.state.mutex.Lock()
 		r.state.memtable.releaseSnapshot()
 		r.state.mutex.Unlock()
-		if err == nil || attemptCount == maxFetchAttemptCount || !attempt.isSuperseded(err) {
+		if err == nil || attemptCount == maxFetchAttemptCount || !errors.Is(err, errDiskOvertaken) && !attempt.isSuperseded(err) {
 			return err
 		}
 	}
@@ -69,7 +70,8 @@ type fetch struct {
 	// pending lists, in ascending order, the blocks that need a replica's copy.
 	pending []pendingBlock
 	// diskRead is nil unless the disk cache has the blocks.
-	diskRead *diskcache.Read
+	diskRead        *diskcache.Read
+	repeatsDiskRead bool
 	// hasChunkError is set if a chunk could not be loaded.
 	hasChunkError bool
 }
@@ -84,8 +86,10 @@ func (f *fetch) readBlocks() error {
 		return err
 	}
 	if f.diskRead != nil {
-		if f.readDisk(); len(f.pending) == 0 {
+		if isOvertaken := f.readDisk(); len(f.pending) == 0 {
 			return nil
+		} else if isOvertaken && f.repeatsDiskRead {
+			return errDiskOvertaken
 		}
 	}
 	return f.readReplicas(f.reader.ctx, f.getShardVersion())

@@ -13,7 +13,7 @@ import (
 
 // CacheDirectory has the files of disk caches. Several processes can use it at once.
 type CacheDirectory struct {
-	directory Directory
+	directory                       Directory
 	maxFileSize, maxDescriptorCount int64
 }
 
