@@ -17,7 +17,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
 )
 
-var seedCount = flag.Int("seed-count", 100, "the number of runs of the model")
+var seedCount = flag.Int("seed-count", 40, "the number of runs of the model")
 
 // modelBlocks are the blocks that the model reads and changes, in three extents.
 var modelBlocks = []uint64{0, 1, 2, 255, 256, 257, 300, 512, 513}

@@ -21,7 +21,9 @@ func (f *fetch) findOnDiskLocked() {
 		return
 	}
 	database := r.state.disk.database
-	defer func() { database.RecordLookup(max(f.missed.First, f.blocks.First), f.diskRead == nil) }()
+	if f.mode != fetchSpeculative {
+		defer func() { database.RecordLookup(max(f.missed.First, f.blocks.First), f.diskRead == nil) }()
+	}
 	f.diskRead = database.NewRead(r.state.disk.getViewLocked())
 	for offset := range f.activeChanges {
 		block := f.blocks.GetBlock(offset)

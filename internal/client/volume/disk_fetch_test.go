@@ -163,6 +163,7 @@ func TestAsyncFetchReadsOnlyCurrentAndIntactBlocksFromDisk(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			v := openDiskCachedVolume(t)
 			time.Sleep(time.Second)
+			synctest.Wait()
 			held := &heldReadSession{modelSession: v.session.(*modelSession)}
 			v.session = held
 			v.fault.Store(int32(fault))
