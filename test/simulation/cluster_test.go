@@ -67,7 +67,6 @@ type settings struct {
 	HasPurges bool
 	// HasDiskCaches gives each client a disk cache on a faulty disk.
 	HasDiskCaches bool
-	cacheDisks    cacheDisks
 	// HasIncidents replaces the checks that assume one history with those of lossModel.
 	HasIncidents bool
 }
@@ -105,6 +104,8 @@ type cluster struct {
 	databases []*database
 	counts    map[string]uint64
 	positions map[string][]recordedPosition
+
+	cacheDisks cacheDisks
 }
 
 // runCluster starts a healthy cluster in a bubble and calls run. It then checks
