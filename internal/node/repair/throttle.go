@@ -76,7 +76,9 @@ func newThrottle(feedback *feedback, maxRate int) *throttle {
 func newGuaranteedThrottle(feedback *feedback, maxRate, guaranteedRate int, isGuaranteed func() bool) *throttle {
 	return &throttle{
 		feedback: feedback, maxRate: maxRate, guaranteedRate: guaranteedRate, isGuaranteed: isGuaranteed, startLock: semaphore.NewWeighted(1),
-		limit: pacer{slack: timerSlack}, guaranteed: pacer{slack: guaranteedSlack}, adaptive: pacer{slack: timerSlack},
+		// Without an estimate, all workers would start their first pages at once, and exceed a low maxRate for a long time.
+		limit:      pacer{slack: timerSlack, lastInterval: computeTransferTime(maxPageSize, maxRate)},
+		guaranteed: pacer{slack: guaranteedSlack}, adaptive: pacer{slack: timerSlack},
 	}
 }
 
@@ -91,7 +93,7 @@ func (t *throttle) reservePage(ctx context.Context) (reservation, error) {
 		if delay <= 0 {
 			return reserved, nil
 		}
-		// A guarantee can begin during the long interval of a slow page.
+		// During a long interval, a guarantee can begin, or a page can end sooner than estimated.
 		if err := clock.Sleep(ctx, min(delay, feedbackPeriod)); err != nil {
 			return reservation{}, err
 		}
