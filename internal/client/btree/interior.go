@@ -8,15 +8,17 @@ import (
 const (
 	// The interior pages are prefetched after minInteriorMissCount misses of such pages, and whenever that number has doubled.
 	minInteriorMissCount = 8
-	// interiorPagesPerMiss and maxInteriorPageCount cap the pages that one such prefetch examines.
-	interiorPagesPerMiss = 128
+	// One such prefetch examines the square of that number over squareDivisor pages, within these bounds.
+	// The first prefetches stay small, because thousands of databases can be opened at once.
+	squareDivisor        = 32
+	minInteriorPageCount = 512
 	maxInteriorPageCount = 1 << 15
 )
 
 // recordInteriorMiss prefetches the interior pages, which are less than 1% of a database, and up to half of its first misses.
 func (p *Prefetcher) recordInteriorMiss(source Source, pageSize int) {
 	if p.interiorMissCount++; p.interiorMissCount >= minInteriorMissCount && bits.OnesCount(uint(p.interiorMissCount)) == 1 {
-		maxPageCount := min(interiorPagesPerMiss*p.interiorMissCount, maxInteriorPageCount)
+		maxPageCount := min(max(p.interiorMissCount*p.interiorMissCount/squareDivisor, minInteriorPageCount), maxInteriorPageCount)
 		source.StartLookup(func() {
 			source.QueuePages(pageSize, treeReader{source.PeekAt, pageSize}.listInteriorPages(maxPageCount))
 		})
