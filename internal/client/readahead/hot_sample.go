@@ -6,8 +6,8 @@ import "slices"
 const (
 	// The blocks are hot once they include minHotMissCount and hotMissPercent of the last comparedMissCount misses.
 	comparedMissCount = 32
-	minHotMissCount   = 8
-	hotMissPercent    = 33
+	minHotMissCount   = 12
+	hotMissPercent    = 40
 	// maxSampleMissCount is the number of misses after which a volume forgets them.
 	maxSampleMissCount = 4096
 )
