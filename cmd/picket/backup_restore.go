@@ -69,6 +69,7 @@ It skips the databases that already have their restored content, so repeat it to
 	addSnapshotFlag(command, &flags.label)
 	command.MarkFlagsMutuallyExclusive("all", "to", "output")
 	command.MarkFlagsMutuallyExclusive("all", "snapshot")
+	parent.addTakeoverFlag(command).MarkFlagsMutuallyExclusive("takeover", "output")
 	return command
 }
 

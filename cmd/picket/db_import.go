@@ -52,7 +52,7 @@ does not stop the others, and sets exit status 1.`,
 	command.Flags().StringVar(&flags.pattern, "pattern", "*", "import only the files of DIRECTORY whose base names match this `glob`")
 	command.Flags().IntVar(&flags.options.Parallelism, "parallel", 16, "number of files in flight")
 	command.MarkFlagsMutuallyExclusive("overwrite", "skip-existing")
-	return command
+	return parent.addTakeoverFlag(command)
 }
 
 func (f *importFlags) planImport(arguments []string) ([]catalog.Transfer, error) {

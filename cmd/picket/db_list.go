@@ -36,6 +36,9 @@ func newListCommand(flags *databaseFlags) *cobra.Command {
 				if summary.Lease.State == catalog.LeaseHeld {
 					owner = formatOwner(summary.Lease)
 				}
+				if summary.IsSuspended {
+					owner = strings.TrimSuffix("suspended; "+owner, "; -")
+				}
 				rows = append(rows, fmt.Sprintf("%s\t%s\t%d\t%s", escapeText(summary.Name), humanize.IBytes(summary.Size), summary.Epoch, owner))
 			}
 			return printTable(command.OutOrStdout(), rows)
@@ -76,6 +79,9 @@ func formatDetails(details *catalog.Details) []string {
 	owner, lease := "none; the last was "+formatOwner(details.Lease), string(details.Lease.State)
 	if details.Lease.State == catalog.LeaseHeld {
 		owner, lease = formatOwner(details.Lease), fmt.Sprintf("held, %.1f s remaining", details.Lease.RemainingSeconds)
+	}
+	if details.IsSuspended {
+		lease += "; the database is suspended"
 	}
 	rows := []string{
 		"Name:\t" + escapeText(details.Name),

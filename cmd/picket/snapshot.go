@@ -37,15 +37,15 @@ another process has the database open. Read it with snapshot=LABEL in the URI.`,
 			func(ctx context.Context, databases *catalog.Catalog, name, label string) error {
 				return databases.DeleteSnapshot(ctx, name, label)
 			}),
-		flags.newSnapshotAction("restore", "Restored", "Replace the content of a database by that of its snapshot",
+		flags.addTakeoverFlag(flags.newSnapshotAction("restore", "Restored", "Replace the content of a database by that of its snapshot",
 			`Replace the content of a database by that of its snapshot, in one commit. All snapshots stay.
-A database that a live process has open for writing is refused.`,
+A database that a live process has open for writing is refused without --takeover.`,
 			func(ctx context.Context, databases *catalog.Catalog, name, label string) error {
 				progress, stopProgress := startProgress("Restoring")
 				defer stopProgress()
 				_, err := databases.RestoreSnapshot(ctx, name, label, progress)
 				return err
-			}))
+			})))
 	return command
 }
 

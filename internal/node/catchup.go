@@ -54,8 +54,8 @@ func (n *Node) finishCatchUp(clusterMap *placement.Map, index placement.GroupInd
 	defer g.mutex.Unlock()
 	if !knowsLeases {
 		// After a removal too: the lease may rest on members that have left.
-		g.leases = nil
 		g.AssumeLeases(n.options.Clock() + clusterMap.LeaseDuration)
+		g.resetLeases(n.options.Clock())
 	}
 	g.FinishCatchUp(generation, n.options.Clock())
 	g.initialCommits = catchup.InitialCommits{}

@@ -91,15 +91,19 @@ func (n *Node) HandleRequest(peer *transport.Peer, request wire.Message, respond
 	case *wire.Release:
 		c.replyWhenDurable(n.releaseLease(request))
 	case *wire.Acquire:
-		state, sequence, err := n.acquireLease(request)
+		state, sequence, err := n.acquireLease(peer, request)
 		c.body = state
 		c.replyWhenDurable(sequence, err)
 	case *wire.Renew:
 		c.queueReply(n.renewLeases(peer, request), nil)
 	case *wire.Handover:
 		n.handleHandover(c, request)
+	case *wire.Evict:
+		c.queueReply(nil, n.evictOwner(request))
+	case *wire.WatchLeases:
+		n.watchLeases(c, request)
 	case *wire.Probe:
-		c.queueReply(n.probeLock(request))
+		n.answerProbe(c, peer, request)
 	case *wire.ProbeLog:
 		c.queueReply(n.probeLog(request))
 	case *wire.PinChunks:
@@ -210,9 +214,13 @@ func (n *Node) FinishBatch(class transport.TrafficClass) {
 }
 
 func (c *call) queueReply(body wire.Message, err error) {
-	n := c.node
-	reply := &c.reply
-	*reply = wire.NewReply(body, err)
+	c.reply = wire.NewReply(body, err)
+	c.queueBuiltReply()
+}
+
+// queueBuiltReply adds the node's state to c.reply.
+func (c *call) queueBuiltReply() {
+	n, reply := c.node, &c.reply
 	reply.Clock = wire.NodeTime{BootID: n.bootID, Time: n.options.Clock()}
 	reply.MapVersion = cmp.Or(c.mapVersion, n.clusterMap.Load().GetVersion())
 	reply.RecordRate = n.recordRate.updateRate(n.counters.appendedRecords.Load(), reply.Clock.Time)

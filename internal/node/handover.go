@@ -40,6 +40,7 @@ func (n *Node) applyHandoverStep(request *wire.Handover) (body wire.Message, rel
 	switch lock := l.database.GetLock(); request.Step {
 	case wire.HandoverRequest:
 		l.RequestHandover(lock, request, v.now)
+		n.watches.notifyWatch(l.watchID)
 		return v.getState(l), nil, nil
 	case wire.HandoverAwait:
 		if l.GetRemaining(lock, v.now) == 0 {

@@ -21,6 +21,8 @@ type lease struct {
 	released chan struct{}
 	// renewedLSN is the highest commit that a renewal of renewedEpoch has named.
 	renewedEpoch, renewedLSN uint64
+	// watchID is that of the latest grant or renewal.
+	watchID uint64
 }
 
 // findLease returns the lease of the voter's database, or nil if the node has no lock object for it.
@@ -66,7 +68,7 @@ func (v *voter) findOrCreateLease() (*lease, error) {
 func (l *lease) getState(now time.Duration) *wire.LockState {
 	state := new(l.database.GetLockState())
 	state.RenewalCount, state.RemainingLease = l.GetRenewalCount(), l.GetRemaining(state.Lock, now)
-	state.Reservation = l.GetReservation(now)
+	state.Reservation, state.MoveReservation, state.Evictions = l.GetReservation(now), l.GetMoveReservation(now), l.ListEvictions(now)
 	return state
 }
 
@@ -86,7 +88,10 @@ func (v *voter) admitOwner(claim *wire.Claim) (*lease, error) {
 		return nil, err
 	}
 	needsGrant, err := l.AdmitClaim(l.database.GetLock(), claim)
-	if needsGrant {
+	if needsGrant && l.IsEvicted(claim.Token, v.now) {
+		// The sender then renews, and so learns of its eviction.
+		err = fmt.Errorf("%w: the member adopts no claim of an evicted owner of %q", wire.StatusLeaseExpired, claim.Name)
+	} else if needsGrant {
 		_, err = v.grantLease(l, wire.Lock{Epoch: claim.Epoch, Owner: wire.Owner{Token: claim.Token}})
 	}
 	return l, err
@@ -120,7 +125,7 @@ func checkOwnerSize(owner wire.Owner) error {
 	return nil
 }
 
-func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequence, error) {
+func (n *Node) acquireLease(peer *transport.Peer, request *wire.Acquire) (*wire.LockState, wal.Sequence, error) {
 	if err := checkOwnerSize(request.Owner); err != nil {
 		return nil, 0, err
 	}
@@ -134,8 +139,12 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 			return nil, 0, err
 		}
 	}
+	state := v.getState(v.findLease())
+	if err := checkNotSuspended(peer, &request.Route, state); err != nil {
+		return nil, 0, err
+	}
 	// The floor may have risen since the grant that the request repeats.
-	if state := v.getState(v.findLease()); request.Epoch != state.Lock.Epoch {
+	if request.Epoch != state.Lock.Epoch {
 		if err := acceptor.CheckFloor(v.name, state.Floors, request.Epoch); err != nil {
 			return nil, 0, err
 		}
@@ -149,6 +158,7 @@ func (n *Node) acquireLease(request *wire.Acquire) (*wire.LockState, wal.Sequenc
 		return nil, 0, err
 	}
 	sequence, err := v.grantLease(l, wire.Lock{Epoch: request.Epoch, Owner: request.Owner})
+	l.watchID = request.WatchID
 	return v.getState(l), sequence, err
 }
 
@@ -162,7 +172,7 @@ func (n *Node) renewLeases(peer *transport.Peer, request *wire.Renew) *wire.Rene
 		if index < len(request.CommittedLSNs) {
 			ownerLSN = request.CommittedLSNs[index]
 		}
-		committedLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index], ownerLSN, mayAdopt)
+		committedLSN, hasHandoverRequest, err := n.renewLease(peer, &request.Claims[index], ownerLSN, request.WatchID, mayAdopt)
 		result.Statuses[index], result.CheckpointLSNs[index] = wire.GetStatus(err), committedLSN
 		if hasHandoverRequest {
 			result.HandoverIndexes = append(result.HandoverIndexes, uint32(index))
@@ -194,7 +204,7 @@ func (n *Node) findLastPosition(claim *wire.Claim) wire.Position {
 }
 
 // renewLease takes the last commit of the sender, and returns an element of wire.RenewResult.CheckpointLSNs.
-func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, ownerLSN uint64, mayAdopt bool) (committedLSN uint64, hasHandoverRequest bool, err error) {
+func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, ownerLSN, watchID uint64, mayAdopt bool) (committedLSN uint64, hasHandoverRequest bool, err error) {
 	if err := authorizeName(peer, claim.Name); err != nil {
 		return 0, false, err
 	}
@@ -206,11 +216,17 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, ownerLSN uint
 	if !mayAdopt && v.lacksGrant(claim) {
 		return 0, false, fmt.Errorf("%w: the owner of epoch %d of %q has not verified this process", wire.StatusStaleReading, claim.Epoch, claim.Name)
 	}
+	if l := v.findLease(); l != nil {
+		if err := l.CheckRenewal(l.database.GetLock(), claim, v.now); err != nil {
+			return 0, l.HasHandoverRequest(claim.Epoch, v.now), err // An owner of release 0.3.1 can still hand over.
+		}
+	}
 	l, err := v.admitOwner(claim)
 	if err != nil {
 		return 0, false, err
 	}
 	l.RenewUntil(v.now + v.leaseDuration)
+	l.watchID = watchID
 	if l.renewedEpoch != claim.Epoch || l.renewedLSN < ownerLSN {
 		l.renewedEpoch, l.renewedLSN = claim.Epoch, ownerLSN
 	}
@@ -219,6 +235,9 @@ func (n *Node) renewLease(peer *transport.Peer, claim *wire.Claim, ownerLSN uint
 }
 
 func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
+	if err := checkOwnerSize(wire.Owner{Address: request.NextAddress}); err != nil {
+		return 0, err
+	}
 	v, err := n.lockHomeVoter(&request.Route)
 	if err != nil {
 		return 0, err
@@ -229,6 +248,7 @@ func (n *Node) releaseLease(request *wire.Release) (wal.Sequence, error) {
 		return 0, nil
 	}
 	l.EndReservations(request)
+	l.ReserveForAddress(l.database.GetLock(), request, v.now+v.leaseDuration)
 	if l.WithdrawGrant(l.database.GetLock(), &request.Claim, v.now) {
 		return 0, nil
 	}

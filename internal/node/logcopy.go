@@ -172,6 +172,7 @@ func (c *logCopier) copyDatabase(ctx context.Context, state *wire.LockState) err
 	err := c.runMutator(0, func(g *group) (wal.Sequence, error) {
 		// No claim may find the lock object before it has its epoch.
 		database = c.node.locks.CreateDatabase(state.Name, c.groupIndex)
+		c.mergeEvictionsLocked(g, database, state)
 		if _, err := c.mergeLockLocked(g, database, state); err != nil {
 			return 0, err
 		}

@@ -136,6 +136,7 @@ type Node struct {
 	sourceSlots, downSourceSlots chan struct{}
 	// takeoverSlots limits the calls of finishTakeover, and takeoverCount gives each its own token.
 	takeoverSlots *semaphore.Weighted
+	watches       leaseWatches
 	takeoverCount atomic.Uint64
 	// warningLimiter limits the warnings about failed catch-ups.
 	warningLimiter *rate.Limiter

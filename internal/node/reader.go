@@ -114,6 +114,7 @@ func (n *Node) finishTakeover(request *wire.FinishTakeover) error {
 		Seeds: []transport.Endpoint{transport.GetNodeEndpoint(n.clusterMap.Load().GetNode(n.options.ID))}, Seed: n.bootID + n.takeoverCount.Add(1),
 	})
 	defer client.Close()
+	client.AllowAdministration()
 	return client.FinishTakeover(n.ctx, request.Name)
 }
 

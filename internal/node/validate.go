@@ -90,6 +90,9 @@ func validateRecord(layout placement.Layout, request *wire.GuardedRecord) (err e
 	if wire.GetRecordKind(record.Payload) == wire.RecordOrigin {
 		err = wire.ValidateName(string(record.Payload[1:]))
 	}
+	if record.IsSuspended && (request.Group != placement.HomeGroup || record.Next != placement.HomeGroup || !record.Exists) {
+		return fmt.Errorf("the suspended record at LSN %d is in log group %d before %d, expected an existing database at home", record.LSN, request.Group, record.Next)
+	}
 	return cmp.Or(err, validateRanks(request.Epoch), validatePosition(layout, request.Name, record.Position), validateSize(wire.DecodeBulkLoadIntent(record.Payload)))
 }
 

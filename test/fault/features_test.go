@@ -25,7 +25,7 @@ const (
 )
 
 // Workers of both interfaces overlap through their agents, with group commit, limits and a disk cache. The servers
-// are in zones, and on disks that lose their unflushed writes. A backup service runs throughout.
+// are in zones, and on disks that lose their unflushed writes. A backup service runs throughout, and an operator moves, evicts and suspends.
 func TestFeaturesTogetherUnderFaults(t *testing.T) {
 	// With the race detector, the servers would need minutes for these disks.
 	cluster, network := startFaultClusterWithProgram(t, harness.BuildProgramWithoutRace(t, "./cmd/picket"), featureNodeCount,
@@ -41,7 +41,7 @@ func TestFeaturesTogetherUnderFaults(t *testing.T) {
 
 	options := recorder.Options{
 		DatabaseCount: featureDatabaseCount, TimeScale: getTimeScale(), Hosts: createHosts(cluster, network), RowCount: 4096,
-		DriverPath: harness.BuildProgram(t, harness.ClientPackage), PicketPath: harness.BuildPicket(t),
+		DriverPath: harness.BuildProgram(t, harness.ClientPackage), PicketPath: harness.BuildPicket(t), HasCommands: true,
 	}
 	injectedFaults := separateByCommits([]fault{
 		{"cut the power of a zone", func(i *injector) { i.cutPower(disks, listZone(cluster, rand.IntN(zoneCount))) }},
@@ -57,7 +57,7 @@ func TestFeaturesTogetherUnderFaults(t *testing.T) {
 	})
 	events, roundCount := recordHistory(t, cluster, network, injectedFaults, options)
 	checkHistory(t, events, history.Options{
-		Lease: *lease, TimeScale: options.TimeScale, MinCommitCount: commitsPerFault * len(injectedFaults) * roundCount, MinTakeoverCount: roundCount,
+		Lease: *lease, TimeScale: options.TimeScale, MinCommitCount: commitsPerFault * len(injectedFaults) * roundCount, MinTakeoverCount: roundCount, MinEvictionCount: 1,
 	})
 	require.Positive(t, stopSampling()["shard_run_written_bytes"], "the bytes of run files")
 

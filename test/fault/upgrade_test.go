@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pumice-fleetworks/picket/test/fault/history"
 	"github.com/pumice-fleetworks/picket/test/fault/recorder"
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -38,11 +40,14 @@ func TestRollingUpgradeFromPreviousRelease(t *testing.T) {
 	cluster.SetProgram(harness.BuildPicket(t))
 	for _, server := range listAllServers(cluster) {
 		previous.waitForCommits(commitsPerFault)
+		_, err := cluster.RunPicket("db", "evict", "fault-0")
+		require.ErrorContains(t, err, "need release 0.4.0 on all servers")
 		server.Terminate()
 		previous.restartAndRepair()
 	}
 
-	options.PicketPath = harness.BuildPicket(t)
+	checkCommandsOnPreviousClients(t, cluster, previousDirectory)
+	options.PicketPath, options.HasCommands = harness.BuildPicket(t), true
 	currentRecorder, stopCurrent, waitForCurrentEvents := startRecorder(t, cluster, network, "current", options)
 	current := &injector{t: t, cluster: cluster, network: network, recorder: currentRecorder}
 	for range 4 {

@@ -27,7 +27,7 @@ var layers = [][]string{
 	{"admin/deployment", "client/quorum", "admin/status"},
 	{"node"},
 	{"admin/localcluster", "admin/top", "platform/metrics", "monitor", "client/volume"},
-	{"admin/catalog", "monitor/etcdstore", "monitor/monitortest", "client/engine"},
+	{"admin/catalog", "admin/ownership", "monitor/etcdstore", "monitor/monitortest", "client/engine"},
 	{"monitor/daemon", "client/agent", "client/sqlitevfs"},
 	{"client/sqlitevfs/linked"},
 	{"admin/bench", "backup"},

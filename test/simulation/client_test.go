@@ -48,7 +48,7 @@ func (c *cluster) startClient(name string, limits volume.Limits, random generato
 	}
 	started := &client{cluster: c, name: name, logger: options.Logger}
 	isStarted := make(chan struct{})
-	c.startProcess(name, transport.Peer{Role: transport.RoleClient}, random, func(p *process) {
+	c.startProcess(name, c.getClientPeer(name), random, func(p *process) {
 		options.Network, options.Clock = p, p.clock.readTime
 		quorumClient := quorum.NewClient(options)
 		defer quorumClient.Close()
@@ -90,7 +90,7 @@ func (c *client) runOperation(description string, extraTime time.Duration, opera
 	}
 	c.logger.Info(description, "start", formatTime(start), "error", err)
 	isLimitError := errors.Is(err, wire.StatusSizeLimit) && len(c.cluster.monitors.getMap().Limits.Rows) > 0
-	isAllowed := isLimitError || c.cluster.HasIncidents && isDamageError(err) || slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
+	isAllowed := isLimitError || c.cluster.HasCommands && isSuspensionError(err) || c.cluster.HasIncidents && isDamageError(err) || slices.ContainsFunc(append(extraErrors, quorum.ErrLocked, quorum.ErrNotFound, quorum.ErrUnavailable, quorum.ErrFailed, quorum.ErrUnknownOutcome, wire.StatusShardAhead),
 		func(allowed error) bool { return errors.Is(err, allowed) })
 	if errors.Is(err, errWrongContent) || errors.Is(err, history.ErrWrongState) ||
 		c.ctx.Err() == nil && (!isAllowed || errors.Is(err, volume.ErrCorrupt)) {
@@ -131,7 +131,7 @@ func (c *client) openSession(model *database, options quorum.OpenOptions) (*sess
 		return err
 	})
 	s.record.End, s.record.IsNotFound = c.cluster.takeInstant(), errors.Is(err, quorum.ErrNotFound)
-	if err != nil {
+	if c.addAccess(model, s.record.Start, err); err != nil {
 		return nil, err
 	}
 	s.record.Epoch = s.volume.GetStatus().Epoch

@@ -69,6 +69,8 @@ type settings struct {
 	HasDiskCaches bool
 	// HasIncidents replaces the checks that assume one history with those of lossModel.
 	HasIncidents bool
+	// HasCommands allows moves, evictions and suspensions. With HasOldClients, the applications behave like those of release 0.3.1.
+	HasCommands, HasOldClients bool
 }
 
 // cluster is the processes of one simulation and the model of its databases.
@@ -127,6 +129,7 @@ func runCluster(t *testing.T, seed uint64, createSettings func(generator) settin
 		for _, model := range c.databases {
 			c.checkSuccess("history of "+model.name, history.Check(model.opens, !c.HasClockFaults))
 			c.checkSuccess("reads of "+model.name, history.CheckReads(model.opens, model.readStates))
+			c.checkSuccess("commands on "+model.name, history.CheckCommands(model.commands, model.opens, model.accesses, !c.HasClockFaults))
 		}
 	})
 }
@@ -147,6 +150,9 @@ func (c *cluster) startServers(random generator) {
 		c.network.AddFilter(c.losses.observeMessage)
 	} else {
 		c.network.AddFilter(c.observer.observeMessage)
+	}
+	if c.HasCommands {
+		c.network.AddFilter(c.filterEvictionNotices)
 	}
 	c.admin = c.network.StartProcess("admin", transport.Peer{Role: transport.RoleAdmin})
 	c.auditor = c.network.StartProcess(auditorName, transport.Peer{Role: transport.RoleAdmin})

@@ -41,6 +41,9 @@ type database struct {
 	lastAcknowledgedState, lastEmptiedState history.State
 	// readStates has what the readers without a lease have seen.
 	readStates []history.State
+	// commands and accesses are empty without settings.HasCommands.
+	commands []history.Command
+	accesses []history.Access
 }
 
 func (c *cluster) addDatabase(name string) *database {

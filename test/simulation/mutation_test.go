@@ -137,7 +137,7 @@ func buildMutatedWorker(t *testing.T, mutations []mutation) workerProgram {
 // TestMutations checks that each safety rule has a test that fails without it.
 func TestMutations(t *testing.T) {
 	t.Parallel()
-	mutations := slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listLossMutations(), listWatermarkMutations(), listRegistrationMutations(), listRestoreMutations(), listHistoryRuleMutations(), listSwapMutations(), listResizeMutations(), listOmissionMutations(), listOwnershipMutations(), listRebuildMutations(), listDomainMutations(), listLivenessMutations(), listPositionMutations())
+	mutations := slices.Concat(listMutations(), listMoveMutations(), listReaderMutations(), listSnapshotMutations(), listPurgeMutations(), listLossMutations(), listWatermarkMutations(), listRegistrationMutations(), listRestoreMutations(), listHistoryRuleMutations(), listSwapMutations(), listResizeMutations(), listOmissionMutations(), listOwnershipMutations(), listEvictionMutations(), listRebuildMutations(), listDomainMutations(), listLivenessMutations(), listPositionMutations())
 	worker := buildMutatedWorker(t, slices.Concat(mutations, listMaskingChecks()))
 	for index, removed := range mutations {
 		if slices.ContainsFunc(mutations[:index], func(earlier mutation) bool { return earlier.name == removed.name }) {

@@ -47,7 +47,9 @@ func (f *follower) runStart(verb string, start func() error) error {
 		f.minState = history.Empty
 	}
 	return f.client.runOperation(f.model.name+": "+verb+" a reader", 0, func() error {
+		startInstant := f.client.cluster.takeInstant()
 		err := start()
+		f.client.addAccess(f.model, startInstant, err)
 		if errors.Is(err, quorum.ErrNotFound) {
 			return cmp.Or(f.observeContent(nil), err)
 		}

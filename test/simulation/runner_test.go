@@ -229,7 +229,8 @@ func runBatches(t *testing.T, worker workerProgram, seedBatches []seedBatch) *su
 
 func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 	total := runBatches(t, worker, slices.Concat(splitSeeds(first, count), splitSeeds(zoneSeedOffset+first, count/seedsPerZoneSeed),
-		splitSeeds(domainSeedOffset+first, count/seedsPerDomainSeed), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed)))
+		splitSeeds(domainSeedOffset+first, count/seedsPerDomainSeed), splitSeeds(purgeSeedOffset+first, count/seedsPerPurgeSeed),
+		splitSeeds(evictionSeedOffset+first, count/seedsPerEvictionSeed)))
 	if commitCount := total.counts["commits before recovery"]; commitCount < minMeanCommitCount*total.passedCount {
 		t.Errorf("%d seeds made %d commits before recovery, expected at least %d each", total.passedCount, commitCount, minMeanCommitCount)
 	}
@@ -239,6 +240,11 @@ func runSeedRange(t *testing.T, worker workerProgram, first, count uint64) {
 		}
 	}
 	checkPositionCounts(t, total)
+	for _, name := range []string{fencingCommandsName, refusedAccessesName, evictedRenewalsName, abortedCommandsName} {
+		if minCount := count / seedsPerEvictionSeed / 20; total.counts[name] < minCount {
+			t.Errorf("the seeds with commands had %d %s, expected at least %d", total.counts[name], name, minCount)
+		}
+	}
 	if skipCount := total.counts[skipsName]; skipCount < total.passedCount/2 {
 		t.Errorf("%d seeds had %d %s, expected at least 1 for 2 seeds", total.passedCount, skipCount, skipsName)
 	}

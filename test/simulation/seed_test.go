@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -79,6 +80,8 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 		createSettings = drawRunFileSettings
 	}
 	switch {
+	case seed >= evictionSeedOffset:
+		createSettings = addCommands(createSettings)
 	case seed >= purgeSeedOffset:
 		createSettings = addPurges(createSettings)
 	case seed >= domainSeedOffset:
@@ -99,7 +102,7 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 		if seed%11 >= 6 {
 			c.network.IgnoreRegistrations()
 		}
-		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0, seed%5 == 2)
+		w := startWorkload(ctx, c, random.forkGenerator(), seed%3 == 0, seed%5 == 2 && !c.HasCommands)
 		c.requireSuccess("commit before the faults", c.waitUntil(func() error {
 			if count := c.commitCount.Load(); count < warmUpCommitCount {
 				return fmt.Errorf("%d commits, expected %d", count, warmUpCommitCount)
@@ -110,7 +113,15 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 		c.processes.Go(func() { c.auditQuorums(ctx) })
 		c.processes.Go(func() { c.auditStatus(ctx) })
 		c.processes.Go(func() { c.auditHistories(ctx) })
+		var operator sync.WaitGroup
+		if c.HasCommands {
+			commandRandom := random.forkGenerator()
+			operator.Go(func() { w.runCommands(commandRandom) })
+		}
 		injectFaults(ctx, w, random.forkGenerator())
+		if operator.Wait(); c.HasCommands {
+			w.resumeDatabases(random)
+		}
 		c.logger.Info("FAULTS HAVE STOPPED")
 		c.addCount("commits before recovery", c.commitCount.Load())
 		w.requireRecovery()

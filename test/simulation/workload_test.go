@@ -148,6 +148,9 @@ func (w *worker) runSessions() {
 			continue
 		}
 		options := quorum.OpenOptions{Creates: w.random.drawBool(0.8), RequestsHandover: w.random.drawBool(0.15)}
+		if w.cluster.HasCommands {
+			options.OwnerAddress = w.client.name
+		}
 		if w.random.drawBool(0.5) {
 			options.LockTimeout = new(w.random.drawDuration(2*w.cluster.Lease, 4))
 		}

@@ -20,6 +20,8 @@ var ErrExists = errors.New("the destination exists")
 type Catalog struct {
 	client  *quorum.Client
 	volumes *volume.Manager
+	// evictsOwners is set by EnableTakeover.
+	evictsOwners bool
 }
 
 // Connect returns the catalog of the configured cluster. It contacts no server yet.
@@ -29,6 +31,7 @@ func Connect(configuration *config.Client) (*Catalog, error) {
 		return nil, err
 	}
 	client.DeprioritizeTransfers()
+	client.AllowAdministration()
 	options := volume.Options{MemoryBudget: int64(configuration.MemoryBudgetMiB) << 20}
 	return New(client, volume.NewManager(client, options)), nil
 }
@@ -44,9 +47,16 @@ func (c *Catalog) Close() {
 	c.client.Close()
 }
 
+// EnableTakeover makes loads, restores and deletions evict the owner of their database, instead of failing. It must precede them.
+func (c *Catalog) EnableTakeover() { c.evictsOwners = true }
+
 // runWithVolume holds the lease of a database for the duration of action. It
 // waits out a dead owner, and wraps quorum.ErrLocked for a live one.
 func (c *Catalog) runWithVolume(ctx context.Context, name string, options quorum.OpenOptions, action func(*volume.Volume) error) error {
+	// An open with a timeout is only an attempt, and a snapshot's owner is another command.
+	if c.evictsOwners && options.LockTimeout == nil && ParseLockName(name).Label == "" {
+		options.EvictsOwner = quorum.SelectAnyOwner
+	}
 	database, err := c.volumes.Open(ctx, name, options)
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ type Summary struct {
 	LSN           uint64 `json:"lsn"`
 	CheckpointLSN uint64 `json:"checkpoint_lsn"`
 	Lease         Lease  `json:"lease"`
+	IsSuspended   bool   `json:"suspended"`
 	// UndecidedCause, unless it is empty, says why the outcome of a commit after LSN is unknown. That commit may create or delete the database.
 	UndecidedCause string `json:"undecided_cause,omitempty"`
 }
@@ -143,7 +144,7 @@ func summarizeState(state quorum.DecidedState) Summary {
 	}
 	summary := Summary{
 		Name: state.Name, Size: state.Last.Size, Epoch: state.Lock.Epoch,
-		LSN: state.Last.LSN, CheckpointLSN: state.Checkpoint.LSN, Lease: lease,
+		LSN: state.Last.LSN, CheckpointLSN: state.Checkpoint.LSN, Lease: lease, IsSuspended: state.Last.IsSuspended,
 	}
 	if state.UndecidedErr != nil {
 		summary.UndecidedCause = state.UndecidedErr.Error()

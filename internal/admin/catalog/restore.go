@@ -21,6 +21,11 @@ func (c *Catalog) RestoreSnapshot(ctx context.Context, name, label string, progr
 	if err := cmp.Or(wire.ValidateName(name), wire.ValidateLabel(label)); err != nil {
 		return 0, err
 	}
+	if c.evictsOwners { // A misspelled label must evict nobody.
+		if err := c.runWithSource(ctx, Reference{name, label}, func(*volume.Volume) error { return nil }); err != nil {
+			return 0, err
+		}
+	}
 	err = c.runWithVolume(ctx, name, quorum.OpenOptions{}, func(database *volume.Volume) error {
 		defer database.AbortTransaction()
 		writer := differenceWriter{database: database, transaction: database.Begin(), lock: semaphore.NewWeighted(1)}

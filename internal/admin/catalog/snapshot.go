@@ -96,6 +96,11 @@ func (c *Catalog) DeleteDatabase(ctx context.Context, name string, deletesSnapsh
 	if err := wire.ValidateName(name); err != nil {
 		return err
 	}
+	if c.evictsOwners && !deletesSnapshots { // A delete that its snapshots refuse must evict nobody.
+		if err := c.deleteSnapshots(ctx, name, false, func() error { return fmt.Errorf("%w: %q has got one during the delete", ErrHasSnapshots, name) }); err != nil {
+			return err
+		}
+	}
 	// The lease comes first, so that a database with a live owner keeps its snapshots.
 	err := c.deleteName(ctx, name, func(checkNoOwner func() error) error {
 		return c.deleteSnapshots(ctx, name, deletesSnapshots, checkNoOwner)

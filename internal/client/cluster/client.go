@@ -57,6 +57,8 @@ type Client struct {
 	BackupNode atomic.Uint32
 	// SelectedReplicas has the shards whose pinned blocks are read from only one node. It does not change during a read.
 	SelectedReplicas map[placement.ShardIndex]placement.NodeID
+	// IsAdministrative exempts the client from suspensions, and from the reservation that ends a move. It does not change after the first open.
+	IsAdministrative bool
 
 	view atomic.Pointer[View]
 	// seedLock is held by the caller that fetches the first view, and by a fetch in the background.

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
@@ -140,10 +138,8 @@ func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error 
 		return fmt.Errorf("share is %q, expected host or process", share)
 	case options.RequestsHandover && request.Parameters.Get("mode") == "ro":
 		return errors.New("takeover=1 needs a connection that can write, but mode is ro")
-	case len(address) > wire.MaxOwnerTextSize || !utf8.ValidString(address) || strings.ContainsFunc(address, unicode.IsControl):
-		return fmt.Errorf("owner_address is %.300q, expected at most %d bytes of UTF-8 text without control characters", address, wire.MaxOwnerTextSize)
 	}
-	return nil
+	return wire.ValidateOwnerAddress(address)
 }
 
 // findConfigPath returns the absolute path of client.json.

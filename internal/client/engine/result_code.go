@@ -31,7 +31,7 @@ func GetOpenResultCode(err error) int {
 	case errors.Is(err, quorum.ErrUnavailable), errors.Is(err, quorum.ErrFailed):
 		return getResultCode(err, engineabi.SQLiteIOErr)
 	case isRequestError, errors.Is(err, errInheritedVFS), errors.Is(err, quorum.ErrNotFound),
-		errors.Is(err, wire.StatusDenied), errors.Is(err, wire.StatusInvalid),
+		errors.Is(err, quorum.ErrSuspended), errors.Is(err, wire.StatusDenied), errors.Is(err, wire.StatusInvalid),
 		errors.Is(err, transport.ErrIncompatible), errors.Is(err, placement.ErrUnknownClusterVersion):
 		return engineabi.SQLiteCantOpen
 	default:

@@ -73,7 +73,7 @@ func (l *Lease) requestEpoch(ctx context.Context, view *cluster.View, epoch uint
 	owner := l.Owner
 	owner.Token = l.state.Load().getToken(epoch)
 	collector := l.Client.SendToMembers(view, cluster.GetHomeAddress(l.Name), transport.ClassControl, func(route wire.Route, _ placement.NodeID) wire.Message {
-		return &wire.Acquire{Route: route, Epoch: epoch, Owner: owner, HandoverToken: l.getHandoverToken()}
+		return &wire.Acquire{Route: route, Epoch: epoch, Owner: owner, HandoverToken: l.getHandoverToken(), WatchID: l.manager.watches.watchID, IsAdministrative: l.Client.IsAdministrative}
 	})
 	if grant.Responses, err = l.AwaitStates(ctx, view.Groups[l.HomeGroup], collector); err != nil {
 		return grant, err

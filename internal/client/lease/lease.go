@@ -27,7 +27,7 @@ var (
 	// ErrTakenOver is wrapped by the failure of a lease that another owner has got.
 	ErrTakenOver = errors.New("another owner has taken over")
 	// ErrHandedOver is ErrTakenOver after HandOver.
-	ErrHandedOver = fmt.Errorf("%w: the database was handed over to a process that opened it with takeover=1", ErrTakenOver)
+	ErrHandedOver = fmt.Errorf("%w: the database was handed over to a process that opened it with takeover=1, or to an operator's command", ErrTakenOver)
 	// ErrUnknownOutcome is wrapped by the error of a commit that may be stored.
 	ErrUnknownOutcome = errors.New("the outcome of the commit is unknown")
 )

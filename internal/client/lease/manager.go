@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/cluster"
 	"github.com/pumice-fleetworks/picket/internal/platform/channels"
@@ -26,6 +27,7 @@ type Manager struct {
 	renewalRequest chan struct{}
 	// contenderCount is the number of opens that wait for another owner's lease.
 	contenderCount atomic.Int64
+	watches        leaseWatches
 
 	mutex  sync.Mutex
 	leases []*Lease
@@ -36,6 +38,7 @@ type Manager struct {
 // NewManager starts the renewal goroutine, which ends with the background tasks of client.
 func NewManager(client *cluster.Client, selector GroupSelector) *Manager {
 	m := &Manager{client: client, selector: selector, renewalRequest: make(chan struct{}, 1), unreleased: map[string]wire.Release{}}
+	m.watches.watchID, m.watches.dueTimes = client.GenerateToken(), map[placement.NodeID]time.Time{}
 	client.StartBackground(m.runRenewals)
 	return m
 }

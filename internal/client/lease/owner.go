@@ -16,6 +16,9 @@ var errUnknownLease = fmt.Errorf("%w, or may be: its nodes have restarted, and a
 type LockedError struct{ wire.Lock }
 
 func (e *LockedError) Error() string {
+	if e.Owner == (wire.Owner{Address: e.Owner.Address}) && e.Owner.Address != "" {
+		return fmt.Sprintf("%v: it is being moved, epoch %d, address %q", ErrLocked, e.Epoch, e.Owner.Address)
+	}
 	text := fmt.Sprintf("%v: process %d on %q, epoch %d", ErrLocked, e.Owner.ProcessID, e.Owner.Host, e.Epoch)
 	if e.Owner.Address != "" {
 		text += fmt.Sprintf(", address %q", e.Owner.Address)
@@ -36,7 +39,7 @@ func (m *Manager) FindOwner(ctx context.Context, name string) (*LockedError, err
 	if locked, isLocked := errors.AsType[*LockedError](err); isLocked {
 		return locked, nil
 	}
-	if errors.Is(err, errUnknownLease) {
+	if errors.Is(err, errUnknownLease) || errors.Is(err, wire.ErrSuspended) {
 		return nil, nil
 	}
 	return nil, err

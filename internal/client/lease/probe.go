@@ -18,12 +18,16 @@ func (l *Lease) ProbeLock(view *cluster.View) *fanout.Collector {
 		}
 		isReserved := state.Reservation.Epoch > 0 && l.getHandoverToken() == 0
 		mayHaveOwner := state.RemainingUnknownLease > 0 && !l.state.Load().knowsLogEnd
-		if isReserved || mayHaveOwner || state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
+		if isReserved || l.isReservedForOther(state) || mayHaveOwner || state.RemainingLease > 0 && state.Lock.Owner.Token != l.state.Load().token {
 			return wire.StatusLeaseHeld
 		}
 		return nil
 	}
 	return collector
+}
+
+func (l *Lease) isReservedForOther(state *wire.LockState) bool {
+	return state.MoveReservation.Epoch > 0 && state.MoveReservation.Owner.Address != l.Owner.Address && !l.Client.IsAdministrative
 }
 
 // ListStates returns the lock states that responses carry.

@@ -24,7 +24,7 @@ func (l *Lease) ReleaseGrants(ctx context.Context) {
 func (l *Lease) SendRelease(ctx context.Context, view *cluster.View) error {
 	s := l.state.Load()
 	claim := wire.Claim{Route: wire.Route{Name: l.Name}, Epoch: s.epoch, Token: s.token}
-	return l.manager.releaseClaim(ctx, view, wire.Release{Claim: claim, IsFailedOpen: !s.knowsLogEnd})
+	return l.manager.releaseClaim(ctx, view, wire.Release{Claim: claim, IsFailedOpen: !s.knowsLogEnd, NextAddress: s.nextAddress})
 }
 
 // maxUnreleasedCount bounds the failed releases that a process remembers.
@@ -41,6 +41,7 @@ func (m *Manager) releaseClaim(ctx context.Context, view *cluster.View, release 
 	err := m.sendRelease(view, release).AwaitSuccesses(ctx, view.GetLockGroup(release.Name).CountMajority())
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	release.NextAddress = "" // A later repetition must reserve nothing.
 	if err == nil && m.unreleased[release.Name] == release {
 		delete(m.unreleased, release.Name)
 	} else if err != nil && release.Epoch > 0 && len(m.unreleased) < maxUnreleasedCount {

@@ -21,7 +21,10 @@ import (
 const minIdleLeaseCount = 16
 
 // StartRenewals renews the lease until it fails or is closed.
-func (l *Lease) StartRenewals() { l.manager.addLease(l) }
+func (l *Lease) StartRenewals() {
+	l.manager.addLease(l)
+	l.manager.startWatches(l.Client.GetView(), l)
+}
 
 // RequestRenewal renews the lease ahead of the schedule.
 func (l *Lease) RequestRenewal() {
@@ -61,6 +64,7 @@ func (m *Manager) runRenewals() {
 		var nextAttempt <-chan time.Time
 		if leases := m.listRenewedLeases(); len(leases) > 0 {
 			view := m.client.GetView()
+			m.startWatches(view, leases...)
 			roundTimeout := view.LeaseDuration / timing.RoundTimeoutsPerLease
 			isRetry := time.Since(schedule.roundTime) < schedule.interval
 			switch {
@@ -141,7 +145,7 @@ func (m *Manager) renewLeases(view *cluster.View, leases []*Lease, isRetry bool)
 	addBatches := func(group *placement.Group) {
 		for _, member := range group.Members {
 			if batches[member.Node] == nil {
-				batches[member.Node] = &renewalBatch{node: member.Node, request: wire.Renew{BootID: view.GetBootID(member.Node)}}
+				batches[member.Node] = &renewalBatch{node: member.Node, request: wire.Renew{BootID: view.GetBootID(member.Node), WatchID: m.watches.watchID}}
 			}
 		}
 	}
@@ -232,6 +236,8 @@ func (b *renewalBatch) countGrants(reply *wire.Reply, term Term, processes *proc
 		case status == wire.StatusOK && attempt.missingCount.Add(-1) == 0:
 			attempt.lease.verifiedProcesses.Store(processes)
 			attempt.lease.updateState(func(s *state) { s.extendTerm(term) })
+		case status == wire.StatusEvicted && !attempt.lease.state.Load().isReleased() && attempt.epoch == attempt.lease.GetEpoch():
+			attempt.lease.handleEviction()
 		case status == wire.StatusStaleEpoch && attempt.epoch == attempt.lease.GetEpoch():
 			if attempt.missingCount.Load() > 0 {
 				attempt.lease.updateState(func(s *state) { s.suspendTerm(term) })

@@ -20,6 +20,8 @@ type state struct {
 	// releasedEpoch is the last epoch that HandOver has released, or 0. The members refuse its token for good, and a
 	// late release must not end a later lease. So releasedToken belongs to the epochs up to that one, and token to the others.
 	releasedEpoch, releasedToken, token uint64
+	// nextAddress is wire.Release.NextAddress.
+	nextAddress string
 	// failure wraps ErrFailed once the lease has ended, and never changes after that.
 	failure error
 	// suspension is the error of every use of the lease between Suspend and a successful Resume.

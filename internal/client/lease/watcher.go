@@ -35,6 +35,8 @@ func observeOwner(reply *wire.Reply, state *wire.LockState) ownerObservation {
 type Watcher struct {
 	// RequestsHandover lets the open take a lease that its owner has released for another requester.
 	RequestsHandover bool
+	// SelectOwner is set for EvictOwner.
+	SelectOwner func(wire.Owner) bool
 
 	manager      *Manager
 	observations map[placement.NodeID]ownerObservation
@@ -48,6 +50,8 @@ type Watcher struct {
 	// delay doubles with each pause.
 	delay    time.Duration
 	handover handoverRequest
+	// evictionTimes has, by token, the time from which EvictOwner evicts each owner that it has selected.
+	evictionTimes map[uint64]time.Time
 }
 
 // PrefetchFunc reads the log of an owner that is probably dead, or about to hand over. responses holds the states of a home majority.
@@ -56,16 +60,23 @@ type PrefetchFunc func(ctx context.Context, responses []fanout.Response, endTime
 
 // NewWatcher returns the watcher for all attempts of one open.
 func (m *Manager) NewWatcher() *Watcher {
-	return &Watcher{manager: m, observations: map[placement.NodeID]ownerObservation{}, delay: timing.FirstRetryDelay}
+	return &Watcher{manager: m, observations: map[placement.NodeID]ownerObservation{}, delay: timing.FirstRetryDelay, evictionTimes: map[uint64]time.Time{}}
 }
 
 // probeOwner succeeds if a majority would grant l a new epoch.
 func (w *Watcher) probeOwner(ctx context.Context, l *Lease, view *cluster.View) (*fanout.Collector, error) {
 	majority, probes := view.Groups[l.HomeGroup].CountMajority(), l.ProbeLock(view)
-	if err := probes.AwaitSuccesses(ctx, majority); err != nil {
-		return nil, w.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
+	err := probes.AwaitSuccesses(ctx, majority)
+	if err != nil {
+		err = w.explainRefusal(ctx, probes, majority, view.LeaseDuration, err)
 	}
-	return probes, nil
+	// Only a majority is sure to have the end of a suspension.
+	if states := ListStates(probes.Successes, probes.Failures); len(states) >= majority {
+		if refusal := l.CheckNotSuspended(MergeStates(states).Last); refusal != nil {
+			return nil, cluster.MarkPermanent(refusal)
+		}
+	}
+	return probes, err
 }
 
 // explainRefusal returns ErrLocked if a majority answered the probes, and otherwise cause.
@@ -84,7 +95,7 @@ func (w *Watcher) explainRefusal(ctx context.Context, probes *fanout.Collector, 
 		if state.RemainingLease > 0 {
 			holder = commitlog.MergeLocks(holder, state.Lock)
 		} else {
-			reservation = commitlog.MergeLocks(reservation, state.Reservation)
+			reservation = commitlog.MergeLocks(reservation, commitlog.MergeLocks(state.MoveReservation, state.Reservation))
 		}
 		holders, remainingLeases = append(holders, response), append(remainingLeases, max(state.RemainingLease, state.RemainingUnknownLease))
 		observation := observeOwner(&response.Reply, state)

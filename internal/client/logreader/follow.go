@@ -110,6 +110,7 @@ func (p *Progress) probeHome(ctx context.Context, readerLease *lease.Lease, expe
 	reader.groups[0].responses = probes.Successes
 	if err == nil {
 		p.RemainingUnknownLease = lease.GetRemainingUnknownLease(reader.listHomeStates())
+		err = readerLease.CheckNotSuspended(lease.MergeStates(reader.listHomeStates()).Last)
 	}
 	return reader, probes, err
 }

@@ -31,6 +31,18 @@ func (w *Writer) AppendBarrier(recovery *logreader.Recovery, creates bool) error
 	return nil
 }
 
+// AppendHomeRecord follows AppendBarrier, which has moved the log home. It commits an empty record with isSuspended there.
+func (w *Writer) AppendHomeRecord(recovery *logreader.Recovery, isSuspended bool) error {
+	last := w.getCommitted()
+	record := w.buildRecord(Commit{Size: last.Size, Exists: last.Exists}, placement.HomeGroup)
+	record.IsSuspended = isSuspended
+	if err := w.replicateRecord(record, timing.OperationTimeout); err != nil {
+		return fmt.Errorf("write the record after the barrier: %w", err)
+	}
+	recovery.Records = append(recovery.Records, record)
+	return nil
+}
+
 // rewriteLastRecord is necessary even with three copies under an old epoch: catch-ups
 // can add copies after a higher epoch has put another record at that LSN.
 func (w *Writer) rewriteLastRecord(recovery *logreader.Recovery) error {

@@ -142,9 +142,10 @@ func (w *Writer) Append(commit Commit) (wire.Position, error) {
 }
 
 // chooseNextGroup keeps the log of an empty database at home, where repair looks for the records of a bulk load.
+// That of a suspended one stays there too, so that the home group alone shows the suspension.
 func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
 	view := w.client.GetView()
-	if size == 0 || view.Settings.ClusterVersion < placement.MovableLogVersion {
+	if size == 0 || w.getCommitted().IsSuspended || view.Settings.ClusterVersion < placement.MovableLogVersion {
 		return placement.HomeGroup
 	}
 	current := view.GetLogGroup(w.getLogAddress()).Index
@@ -160,7 +161,7 @@ func (w *Writer) chooseNextGroup(size uint64) placement.LogGroup {
 func (w *Writer) buildRecord(commit Commit, next placement.LogGroup) wire.Record {
 	previous := w.getCommitted()
 	record := wire.Record{
-		Position:         wire.Position{LSN: previous.LSN + 1, Size: commit.Size, Exists: commit.Exists, Next: next},
+		Position:         wire.Position{LSN: previous.LSN + 1, Size: commit.Size, Exists: commit.Exists, IsSuspended: previous.IsSuspended && commit.Exists, Next: next},
 		PreviousChecksum: previous.Checksum, OriginEpoch: w.lease.GetEpoch(), Payload: commit.Payload,
 	}
 	record.Checksum = record.ComputeChecksum()

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,11 @@ type OpenOptions struct {
 	LockTimeout *time.Duration
 	// RequestsHandover asks a live owner to release the lease. Without a LockTimeout, Open waits GetDefaultLockTimeout for that.
 	RequestsHandover bool
+	// EvictsOwner, unless it is nil, implies RequestsHandover, but only for the owners for which it is true. It evicts one that has not released
+	// the lease after timing.EvictionDelay. Open wraps ErrOwnerSpared for any other. Without a LockTimeout it allows for a restart of the members.
+	EvictsOwner func(wire.Owner) bool
+	// Suspension, unless it is nil, is the wire.Position.IsSuspended that an administrative open commits after its barrier.
+	Suspension *bool
 	// NotifyHandoverRequest, unless it is nil, is called repeatedly while another open requests a handover of this one's lease.
 	// It must not block. The owner may then call Session.AcceptHandover.
 	NotifyHandoverRequest func()
@@ -52,6 +58,9 @@ func (c *Client) Open(ctx context.Context, name string, options OpenOptions) (*S
 	}
 	if err := c.cluster.EnsureMap(ctx); err != nil {
 		return nil, nil, err
+	}
+	if err := c.checkOwnershipVersion(ctx, &options); err != nil {
+		return nil, nil, fmt.Errorf("open %q: %w", name, err)
 	}
 	progress := c.logLoader.ResumeProgress(name)
 	session, recovery, err := c.contendForLease(ctx, name, options, progress)
@@ -76,6 +85,10 @@ func (c *Client) GetDefaultLockTimeout() time.Duration {
 }
 
 func (c *Client) contendForLease(ctx context.Context, name string, options OpenOptions, progress *logreader.Progress) (_ *Session, _ *Recovery, err error) {
+	if options.EvictsOwner != nil {
+		options.RequestsHandover = true
+		options.LockTimeout = cmp.Or(options.LockTimeout, new(c.GetDefaultLockTimeout()+2*c.cluster.GetView().LeaseDuration))
+	}
 	if options.RequestsHandover && options.LockTimeout == nil {
 		options.LockTimeout = new(c.GetDefaultLockTimeout())
 	}
@@ -85,7 +98,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		deadline = time.Now().Add(*options.LockTimeout)
 	}
 	watcher := c.leases.NewWatcher()
-	watcher.RequestsHandover = options.RequestsHandover
+	watcher.RequestsHandover, watcher.SelectOwner = options.RequestsHandover, options.EvictsOwner
 	defer func() {
 		if err != nil {
 			_ = watcher.WithdrawHandover(ctx, name) // Otherwise the request expires.
@@ -122,7 +135,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			if unsearched, isUnsearched := errors.AsType[*unsearchedError](err); isUnsearched && c.waitForSearch(ctx, unsearched) {
 				continue
 			}
-			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) {
+			if errors.Is(err, ErrNotFound) || errors.Is(err, ErrUnavailable) || errors.Is(err, commitlog.ErrBrokenChain) || errors.Is(err, ErrSuspended) {
 				return nil, nil, err
 			}
 			if time.Now().After(recoveryDeadline) {
@@ -131,6 +144,8 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			}
 		case !errors.Is(err, ErrLocked):
 			return nil, nil, err
+		case watcher.HasSparedOwner(c.cluster.GetView().GetLockGroup(name).CountMajority()):
+			return nil, nil, fmt.Errorf("%w: %w", ErrOwnerSpared, err)
 		case !time.Now().Before(deadline):
 			if watcher.WithdrawHandover(ctx, name) == nil {
 				return nil, nil, err
@@ -146,6 +161,8 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 		// Once one member has seen a renewal, the others are about to.
 		case !watcher.HasSeenOwner() || options.LockTimeout == nil && watcher.CountRenewed() > 0:
 			err = clock.Sleep(ctx, watcher.GetNextDelay())
+		case options.RequestsHandover && options.EvictsOwner != nil:
+			err = watcher.EvictOwner(ctx, session.lease, deadline, prefetchLog)
 		case options.RequestsHandover:
 			err = watcher.RequestHandover(ctx, session.lease, deadline, prefetchLog)
 		default:

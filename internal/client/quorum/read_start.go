@@ -32,7 +32,7 @@ type readStart struct {
 
 func (s *readStart) runAttempt(ctx context.Context, view *cluster.View) error {
 	err := s.startAtLastRecord(ctx, view)
-	if s.attemptCount++; errors.Is(err, ErrNotFound) || errors.Is(err, commitlog.ErrLostCommits) {
+	if s.attemptCount++; errors.Is(err, ErrNotFound) || errors.Is(err, commitlog.ErrLostCommits) || errors.Is(err, ErrSuspended) {
 		return cluster.MarkPermanent(err)
 	} else if err != nil && s.attemptCount > logOnlyAttemptCount && s.tryStartAtCheckpoint(ctx) {
 		return nil

@@ -38,6 +38,9 @@ func (c *Client) OpenReader(ctx context.Context, name string) (*Reader, error) {
 		return nil, err
 	}
 	r := c.newReader(name)
+	if err := r.lease.CheckNotSuspended(state.Last); err != nil {
+		return nil, fmt.Errorf("open %q: %w", name, err)
+	}
 	if mayExist {
 		if _, err := r.BeginRead(ctx); err != nil {
 			return nil, err

@@ -27,6 +27,9 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progre
 		err = checkLegacyLoss(s.lease.GetAcquisitionMap(), s.lease.Name, recovery)
 	}
 	if err == nil {
+		err = s.lease.CheckNotSuspended(recovery.GetLast())
+	}
+	if err == nil {
 		err = s.writer.SkipPurgedLSNs(ctx, recovery)
 	}
 	if options.DeletesBrokenLog && errors.Is(err, commitlog.ErrBrokenChain) {
@@ -56,6 +59,9 @@ func (s *Session) recoverDatabase(ctx context.Context, grant lease.Grant, progre
 			_ = s.SetCheckpoint(ctx, wire.Checkpoint{Position: barrier, ShardVersions: recovery.Checkpoint.ShardVersions})
 		}
 		return nil, ErrNotFound
+	}
+	if err := s.recordCommand(recovery, options); err != nil {
+		return nil, err
 	}
 	for _, state := range lease.ListStates(grant.Responses) {
 		recovery.AbsentLSN = max(recovery.AbsentLSN, state.AbsentLSN)

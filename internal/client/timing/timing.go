@@ -99,6 +99,16 @@ const (
 	HandoverDrainStep   = 50 * time.Millisecond
 )
 
+// Evictions, and the watches that tell an idle owner of a request.
+const (
+	// EvictionDelay is the time that an owner has for a handover.
+	EvictionDelay = time.Second
+	// WatchInterval separates a process's watches on one node. It is below wire.WatchTimeout, so that they overlap.
+	WatchInterval = 6 * time.Second
+	// WatchRetryDelay follows a watch that has failed.
+	WatchRetryDelay = time.Second
+)
+
 // The commit log.
 const (
 	// A replica is late when it has taken twice as long as the write's latest

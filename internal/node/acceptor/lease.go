@@ -1,6 +1,7 @@
 package acceptor
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -18,6 +19,9 @@ type Lease struct {
 	// handover and ownerReservation are nil unless a handover has been requested.
 	handover         *handover
 	ownerReservation *reservation
+	// moveReservation is nil unless a release has named the next owner's address.
+	moveReservation *reservation
+	evictions       []eviction
 }
 
 // GetRemaining returns how long the lease of lock still excludes other owners.
@@ -78,7 +82,10 @@ func (l *Lease) CheckAcquire(lock wire.Lock, request *wire.Acquire, now time.Dur
 	if request.Epoch < lock.Epoch || request.Epoch == lock.Epoch && !isSameOwner || isSameOwner && lock.IsReleased {
 		return fmt.Errorf("%w: cannot grant epoch %d of %q after epoch %d", wire.StatusStaleEpoch, request.Epoch, request.Name, lock.Epoch)
 	}
-	return l.checkReservation(lock, request, now)
+	if l.IsEvicted(request.Owner.Token, now) {
+		return fmt.Errorf("%w: this owner of %q is evicted", wire.StatusLeaseHeld, request.Name)
+	}
+	return cmp.Or(l.checkMoveReservation(request, now), l.checkReservation(lock, request, now))
 }
 
 // AdmitClaim fails unless claim is current. Only the winner of a majority sends a claim, so a

@@ -39,6 +39,9 @@ func (l *Lease) EndReservations(release *wire.Release) {
 			r.expiry = 0
 		}
 	}
+	if r := l.moveReservation; r != nil && r.epoch < release.Epoch && !release.IsFailedOpen {
+		r.expiry = 0
+	}
 }
 
 // listReservations returns the owner's first: it remains the owner until another open has succeeded.
@@ -69,6 +72,29 @@ func (l *Lease) checkReservation(lock wire.Lock, request *wire.Acquire, now time
 	isOtherRequester := lock.IsReleased && l.HasHandoverRequest(lock.Epoch, now) && request.HandoverToken != l.handover.token
 	if isPlainOpen && l.GetReservation(now).Epoch > 0 || isOtherRequester {
 		return fmt.Errorf("%w: %q is reserved for a handover", wire.StatusLeaseHeld, request.Name)
+	}
+	return nil
+}
+
+// ReserveForAddress applies the wire.Release.NextAddress of release, unless that is repeated or follows a later owner's grant.
+func (l *Lease) ReserveForAddress(lock wire.Lock, release *wire.Release, expiry time.Duration) {
+	if release.NextAddress != "" && release.Epoch >= lock.Epoch && (l.moveReservation == nil || l.moveReservation.epoch < release.Epoch) {
+		l.moveReservation = &reservation{epoch: release.Epoch, party: wire.Owner{Address: release.NextAddress}, expiry: expiry}
+	}
+}
+
+// GetMoveReservation returns wire.LockState.MoveReservation.
+func (l *Lease) GetMoveReservation(now time.Duration) wire.Lock {
+	if r := l.moveReservation; r != nil && now < r.expiry {
+		return wire.Lock{Epoch: r.epoch, Owner: r.party}
+	}
+	return wire.Lock{}
+}
+
+// checkMoveReservation refuses every other application, also one that requests a handover.
+func (l *Lease) checkMoveReservation(request *wire.Acquire, now time.Duration) error {
+	if reserved := l.GetMoveReservation(now); reserved.Epoch > 0 && reserved.Owner.Address != request.Owner.Address && !request.IsAdministrative {
+		return fmt.Errorf("%w: %q is reserved for the address %q", wire.StatusLeaseHeld, request.Name, reserved.Owner.Address)
 	}
 	return nil
 }

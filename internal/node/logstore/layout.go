@@ -33,8 +33,12 @@ func (p *storedPosition) codeFields(c *codec.Codec) {
 	if p.Exists {
 		flags |= 1
 	}
+	const suspendedFlag = 1 << 33
+	if p.IsSuspended {
+		flags |= suspendedFlag
+	}
 	if codec.CodeInteger(c, &flags); c.IsDecoding() {
-		p.Exists, p.Next = flags&1 != 0, placement.LogGroup(flags>>1)
+		p.Exists, p.Next, p.IsSuspended = flags&1 != 0, placement.LogGroup(flags>>1), flags&suspendedFlag != 0
 	}
 }
 

@@ -25,9 +25,9 @@ const (
 type indexedRecord struct {
 	lsn, checksum, size, previousChecksum, originEpoch, epoch uint64
 
-	location wal.Location
-	next     placement.LogGroup
-	exists   bool
+	location            wal.Location
+	next                placement.LogGroup
+	exists, isSuspended bool
 	// hasRaisedEpoch says that the entry at location may have an epoch below epoch.
 	hasRaisedEpoch bool
 	indexesChunks  bool
@@ -40,14 +40,14 @@ func (r *indexedRecord) raiseEpoch(epoch uint64) {
 
 func newIndexedRecord(epoch uint64, record *wire.Record, location wal.Location) indexedRecord {
 	return indexedRecord{
-		lsn: record.LSN, checksum: record.Checksum, size: record.Size, exists: record.Exists, next: record.Next,
+		lsn: record.LSN, checksum: record.Checksum, size: record.Size, exists: record.Exists, isSuspended: record.IsSuspended, next: record.Next,
 		previousChecksum: record.PreviousChecksum, originEpoch: record.OriginEpoch, epoch: epoch, location: location,
 		indexesChunks: wire.GetRecordKind(record.Payload) == wire.RecordChunkIndex,
 	}
 }
 
 func (r *indexedRecord) getHeader() wire.LogEntry {
-	position := wire.Position{LSN: r.lsn, Checksum: r.checksum, Size: r.size, Exists: r.exists, Next: r.next}
+	position := wire.Position{LSN: r.lsn, Checksum: r.checksum, Size: r.size, Exists: r.exists, IsSuspended: r.isSuspended, Next: r.next}
 	return wire.LogEntry{Epoch: r.epoch, Record: wire.Record{Position: position, PreviousChecksum: r.previousChecksum, OriginEpoch: r.originEpoch}}
 }
 

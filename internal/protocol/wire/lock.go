@@ -74,6 +74,10 @@ type LockState struct {
 	AbsentLSN uint64
 	// ChunkLSN is the highest LSN of a stored chunk, or 0. Only a LockList has it.
 	ChunkLSN uint64
+	// MoveReservation, unless its epoch is 0, has the Release.NextAddress for which the member reserves the lease.
+	MoveReservation Lock
+	// Evictions lists the tokens that the member refuses.
+	Evictions []Eviction
 }
 
 // CodeFields implements codec.Value.
@@ -95,6 +99,10 @@ func (l *LockState) CodeFields(c *codec.Codec) {
 	if c.HasVersion(version5) {
 		codec.CodeInteger(c, &l.ChunkLSN)
 		codec.CodeInteger(c, &l.StartLSN)
+	}
+	if c.HasVersion(version6) {
+		l.MoveReservation.CodeFields(c)
+		codec.CodeValues(c, &l.Evictions)
 	}
 }
 
@@ -176,6 +184,10 @@ type Acquire struct {
 	Owner Owner
 	// HandoverToken is the Token of the sender's Handover. Without one it is any other number, but 0 for an open that requests no handover.
 	HandoverToken uint64
+	// WatchID is that of the sender's WatchLeases.
+	WatchID uint64
+	// IsAdministrative exempts the request from a Release.NextAddress.
+	IsAdministrative bool
 }
 
 // CodeFields implements codec.Value.
@@ -184,6 +196,10 @@ func (a *Acquire) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &a.Epoch)
 	a.Owner.CodeFields(c)
 	codec.CodeInteger(c, &a.HandoverToken)
+	if c.HasVersion(version6) {
+		codec.CodeFixed64(c, &a.WatchID)
+		codec.CodeBool(c, &a.IsAdministrative)
+	}
 }
 
 // GetType implements Message.
@@ -195,6 +211,8 @@ type Release struct {
 	Claim
 	// IsFailedOpen says that the sender has not finished its takeover, so an earlier owner may continue.
 	IsFailedOpen bool
+	// NextAddress, unless it is empty, reserves the lease for an Acquire with that Owner.Address, for one lease duration.
+	NextAddress string
 }
 
 // CodeFields implements codec.Value.
@@ -202,6 +220,9 @@ func (r *Release) CodeFields(c *codec.Codec) {
 	r.Claim.CodeFields(c)
 	if c.HasVersion(version4) {
 		codec.CodeBool(c, &r.IsFailedOpen)
+	}
+	if c.HasVersion(version6) {
+		codec.CodeString(c, &r.NextAddress)
 	}
 }
 
@@ -219,6 +240,8 @@ type Renew struct {
 	MovedLogs []Claim
 	// CommittedLSNs has the owner's last commit for each of Claims, and then for each of MovedLogs.
 	CommittedLSNs []uint64
+	// WatchID is that of the sender's WatchLeases.
+	WatchID uint64
 }
 
 // CodeFields implements codec.Value.
@@ -229,6 +252,9 @@ func (r *Renew) CodeFields(c *codec.Codec) {
 	if c.HasVersion(version5) {
 		codec.CodeValues(c, &r.MovedLogs)
 		codec.CodeSlice(c, &r.CommittedLSNs, codec.CodeInteger)
+	}
+	if c.HasVersion(version6) {
+		codec.CodeFixed64(c, &r.WatchID)
 	}
 }
 

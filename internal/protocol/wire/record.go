@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,9 +20,18 @@ type Position struct {
 	Size uint64
 	// Exists is false before the database is created and after it is deleted.
 	Exists bool
+	// IsSuspended keeps applications from opening the database. Such a record is in the home group, and so is its successor.
+	// Release 0.3.1 drops the value, and must still verify the record, so Checksum does not cover it.
+	IsSuspended bool
 	// Next is the group that stores the next LSN. A record that changes it is a move.
 	Next placement.LogGroup
 }
+
+// ErrSuspended explains the refusal of a database whose last position has IsSuspended.
+var ErrSuspended = errors.New("the database is suspended; `picket db resume` ends that")
+
+// suspendedFlag is the bit of IsSuspended, above those of packFlags.
+const suspendedFlag = 1 << 33
 
 // packFlags returns Exists in bit 0 and Next above it. At home that is the boolean of format 1.
 func (p *Position) packFlags() uint64 {
@@ -38,8 +48,11 @@ func (p *Position) CodeFields(c *codec.Codec) {
 	codec.CodeFixed64(c, &p.Checksum)
 	codec.CodeInteger(c, &p.Size)
 	flags := p.packFlags()
+	if p.IsSuspended {
+		flags |= suspendedFlag
+	}
 	if codec.CodeInteger(c, &flags); c.IsDecoding() {
-		p.Exists, p.Next = flags&1 != 0, placement.LogGroup(flags>>1)
+		p.Exists, p.Next, p.IsSuspended = flags&1 != 0, placement.LogGroup(flags>>1), flags&suspendedFlag != 0
 	}
 }
 
@@ -61,7 +74,7 @@ func (r *Record) CodeFields(c *codec.Codec) {
 	codec.CodeBytes(c, &r.Payload)
 }
 
-// ComputeChecksum returns the XXH3 of every field other than Checksum.
+// ComputeChecksum returns the XXH3 of every field other than Checksum and IsSuspended.
 func (r *Record) ComputeChecksum() uint64 {
 	var header [5 * 8]byte
 	for index, field := range [...]uint64{xxh3.Hash(r.Payload), r.LSN, r.Size, r.PreviousChecksum, r.OriginEpoch} {

@@ -41,6 +41,7 @@ const (
 	StatusLostHistory
 	StatusAborted
 	StatusSizeLimit
+	StatusEvicted
 )
 
 var statusDescriptions = [...]string{
@@ -69,6 +70,7 @@ var statusDescriptions = [...]string{
 	StatusLostHistory:     "the cluster was restored without this node",
 	StatusAborted:         "recovery was interrupted",
 	StatusSizeLimit:       "size limit exceeded",
+	StatusEvicted:         "the owner is evicted",
 }
 
 func (s Status) Error() string {

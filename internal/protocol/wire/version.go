@@ -28,6 +28,9 @@ const version6 codec.Version = 6
 // HasHistories reports whether a connection of version v carries announcements of the cluster's history.
 func (v ProtocolVersion) HasHistories() bool { return v >= ProtocolVersion(version4) }
 
+// HasSuspensions reports whether a peer of version v knows Position.IsSuspended. 0 stands for MaxProtocolVersion.
+func (v ProtocolVersion) HasSuspensions() bool { return v == 0 || v >= ProtocolVersion(version6) }
+
 // String returns the name of v in the TLS handshake.
 func (v ProtocolVersion) String() string { return fmt.Sprintf("picket/%d", uint8(v)) }
 

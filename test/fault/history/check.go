@@ -30,6 +30,7 @@ const (
 	P5       Rule = "P5"
 	P6       Rule = "P6"
 	Handover Rule = "handover"
+	Eviction Rule = "eviction"
 	Traffic  Rule = "traffic"
 )
 
@@ -46,6 +47,8 @@ type Options struct {
 	MinCommitCount, MinTakeoverCount, MinMoveCount, MinMovedTakeoverCount int
 	// So does one with fewer settlements, handovers or views.
 	MinSettlementCount, MinHandoverCount, MinReadOnlyViewCount, MinCopyViewCount int
+	// MinEvictionCount applies to the successful evictions and suspensions.
+	MinEvictionCount int
 }
 
 // Violation is evidence that a rule does not hold.
@@ -88,6 +91,7 @@ func Check(events []*Event, options Options) (Summary, []Violation) {
 	for _, name := range slices.Sorted(maps.Keys(eventsByDatabase)) {
 		databaseEvents := eventsByDatabase[name]
 		slices.SortStableFunc(databaseEvents, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
+		databaseEvents = c.checkSuspensions(databaseEvents)
 		for _, event := range databaseEvents {
 			c.summary.addEvent(event)
 			c.checkResult(event)
@@ -96,6 +100,7 @@ func Check(events []*Event, options Options) (Summary, []Violation) {
 		c.countTakeovers(databaseEvents, owners)
 		c.checkTakeoverTimes(databaseEvents, owners)
 		c.checkHandovers(databaseEvents, owners)
+		c.checkEvictions(databaseEvents, owners)
 		c.countSettlements(databaseEvents)
 		if log := c.buildLog(name, databaseEvents, owners); log != nil {
 			c.checkTransactions(databaseEvents, log)
@@ -128,6 +133,7 @@ func (c *checker) checkTraffic() {
 		{"takeovers of a moved log", summary.MovedTakeoverCount, c.MinMovedTakeoverCount},
 		{"settlements", summary.SettlementCount, c.MinSettlementCount},
 		{"handovers", summary.HandoverCount, c.MinHandoverCount},
+		{"evictions", summary.EvictionCount, c.MinEvictionCount},
 		{"reads with mode=ro", summary.ReadOnlyViewCount, c.MinReadOnlyViewCount},
 		{"reads of a snapshot or a clone", summary.CopyViewCount, c.MinCopyViewCount},
 		{"WAL commits", summary.WALCommitCount, 1},

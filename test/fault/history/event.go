@@ -52,6 +52,14 @@ const (
 	Worker Source = "worker"
 )
 
+// The commands of an operator. Each value is the name of a subcommand of `picket db`.
+const (
+	Move    Kind = "move"
+	Evict   Kind = "evict"
+	Suspend Kind = "suspend"
+	Resume  Kind = "resume"
+)
+
 // The faults.
 const (
 	// Kill and Pause hit the process of a writer of Database.
@@ -96,7 +104,7 @@ type Event struct {
 	Source Source `json:"source,omitempty"`
 	// Epoch is that of an Open.
 	Epoch uint64 `json:"epoch,omitempty"`
-	// RequestsHandover marks an Open with takeover=1.
+	// RequestsHandover marks an Open with takeover=1, and a command that takes the database.
 	RequestsHandover bool `json:"requests_handover,omitempty"`
 	// Cause is the connection's last error, which a Diagnose has read.
 	Cause string `json:"cause,omitempty"`

@@ -22,7 +22,7 @@ type Summary struct {
 	// A repeated move starts outside the home group. MovedTakeoverCount counts the takeovers of logs that were last seen outside it.
 	MoveCount, RepeatedMoveCount, MovedTakeoverCount int
 	// SettlementCount counts the unknown outcomes after which a session has continued.
-	SettlementCount, HandoverCount int
+	SettlementCount, HandoverCount, EvictionCount int
 	// These count successful views. A copy is a snapshot or a clone.
 	ReadOnlyViewCount, CopyViewCount int
 	DeletedViewCount                 int
@@ -77,11 +77,11 @@ func (s *Summary) addCommit(event *Event) {
 func (s Summary) String() string {
 	return fmt.Sprintf("commits=%d wal_commits=%d multi_stripe_commits=%d large_commits=%d "+
 		"shared_process_commits=%d second_connection_commits=%d unacknowledged_applied=%d unacknowledged_absent=%d "+
-		"moves=%d repeated_moves=%d moved_takeovers=%d settlements=%d handovers=%d read_only_views=%d copy_views=%d deleted_views=%d "+
+		"moves=%d repeated_moves=%d moved_takeovers=%d settlements=%d handovers=%d evictions=%d read_only_views=%d copy_views=%d deleted_views=%d "+
 		"opens=%d takeovers=%d reads=%d kills=%d pauses=%d busy=%d ioerr=%d max_kill_to_open_s=%.1f max_operation_s=%.1f",
 		s.CommitCount, s.WALCommitCount, s.MultiStripeCommitCount, s.LargeCommitCount,
 		s.SharedProcessCommitCount, s.SecondConnectionCommitCount, s.AppliedUnacknowledgedCount, s.AbsentUnacknowledgedCount,
-		s.MoveCount, s.RepeatedMoveCount, s.MovedTakeoverCount, s.SettlementCount, s.HandoverCount, s.ReadOnlyViewCount, s.CopyViewCount, s.DeletedViewCount,
+		s.MoveCount, s.RepeatedMoveCount, s.MovedTakeoverCount, s.SettlementCount, s.HandoverCount, s.EvictionCount, s.ReadOnlyViewCount, s.CopyViewCount, s.DeletedViewCount,
 		s.OpenCount, s.TakeoverCount, s.ReadCount, s.KillCount, s.PauseCount, s.BusyCount, s.IOErrorCount,
 		s.MaxKillToOpenTime.Seconds(), s.MaxOperationTime.Seconds())
 }

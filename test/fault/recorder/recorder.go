@@ -35,6 +35,8 @@ type Options struct {
 	DriverPath string
 	// PicketPath is that of the command. Without it, the run has no snapshots and no clones.
 	PicketPath string
+	// HasCommands adds moves, evictions and suspensions. It needs PicketPath.
+	HasCommands bool
 	// ConfigPaths are client configurations. Each writer process takes one at random.
 	ConfigPaths []string
 	// Recorders with the same DatabasePrefix compete for the same databases, which must be new.
@@ -138,6 +140,9 @@ func (r *Recorder) runProcessGroup(ctx context.Context, group processGroup) erro
 		processes.Go(func() error { return v.repeatOperation(ctx, r.options.TimeScale/4, v.runReader) })
 		if r.options.PicketPath != "" {
 			processes.Go(func() error { return v.checkCopies(ctx) })
+		}
+		if r.options.HasCommands {
+			processes.Go(func() error { return v.runCommands(ctx) })
 		}
 	}
 	if err := processes.Wait(); err != nil {

@@ -63,6 +63,9 @@ func (r *Recorder) getWatchdogTimeout() time.Duration {
 // startProcess adds parameters to each URI, and environment to the variables of the process.
 func startProcess(recorder *Recorder, databases []database, parameters string, environment ...string) (*process, error) {
 	options := &recorder.options
+	if options.HasCommands {
+		parameters += "&owner_address=" + drawOwnerAddress()
+	}
 	var uris []string
 	requestsHandover := make([]bool, len(databases))
 	for index, database := range databases {
