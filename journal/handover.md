@@ -10,7 +10,7 @@ Nodes never call clients, and a busy database's log is usually outside its home 
 
 | Option | Outcome |
 |---|---|
-| Only the reply to a renewal | Up to 2 s or more. It is kept for idle owners |
+| Only the reply to a renewal | Up to 2 s or more. It remains for idle owners without a [watch](eviction.md#idle-owners) |
 | The members refuse the owner's next record | Not built. That commit would get an unknown outcome, and a request that times out would have disturbed the owner |
 | A connection between the two processes | Not built. Applications would need a port and a server certificate |
 | The requester follows the log's moves, and the members add an index to the frame's acknowledgement | Chosen. An ordinary record costs one comparison with nil |

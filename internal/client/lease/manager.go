@@ -38,7 +38,7 @@ type Manager struct {
 // NewManager starts the renewal goroutine, which ends with the background tasks of client.
 func NewManager(client *cluster.Client, selector GroupSelector) *Manager {
 	m := &Manager{client: client, selector: selector, renewalRequest: make(chan struct{}, 1), unreleased: map[string]wire.Release{}}
-	m.watches.watchID, m.watches.dueTimes = client.GenerateToken(), map[placement.NodeID]time.Time{}
+	m.watches.watchID, m.watches.dueTimes = client.Seed, map[placement.NodeID]time.Time{}
 	client.StartBackground(m.runRenewals)
 	return m
 }
