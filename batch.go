@@ -10,6 +10,8 @@ import (
 	"unicode"
 
 	"github.com/mattn/go-sqlite3"
+
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
 
 // needsGuard is false only if runGuarded would have no effect on any statement of query, and none commits an sql.Tx.
@@ -22,7 +24,7 @@ func (c *Conn) needsGuard(query string) bool {
 		if startsWithRelease(part) || c.transaction != nil && startsWithCommit(part) {
 			return true
 		}
-		if skipSeparators(part) == "" && strings.ContainsAny(part, "-/") { // A comment may continue after the semicolon.
+		if linked.SkipSeparators(part) == "" && strings.ContainsAny(part, "-/") { // A comment may continue after the semicolon.
 			return strings.Contains(strings.ToUpper(query), releaseKeyword)
 		}
 	}
@@ -44,12 +46,12 @@ func (c *Conn) runLeadingStatements(ctx context.Context, query string, arguments
 		}
 		selected := selectArguments(arguments, start, end)
 		length, isFound := c.handle.GetStatementLength(query)
-		if !isFound && skipSeparators(query) != "" {
+		if !isFound && linked.SkipSeparators(query) != "" {
 			_ = current.Close() // It has not run.
 			return nil, nil, fmt.Errorf("picket: no prepared statement has the text at offset %d of the query", offset)
 		}
 		tail := strings.TrimLeftFunc(query[length:], unicode.IsSpace) // As in mattn/go-sqlite3. SQLite knows fewer spaces.
-		if skipSeparators(tail) == "" {
+		if linked.SkipSeparators(tail) == "" {
 			return current, selected, nil
 		}
 		mayCommit := current.mayCommit()

@@ -71,6 +71,5 @@ func parseDataSourceName(dataSourceName string) (request engine.OpenRequest, uri
 	// The VFS shares no cache either way, but a shared open would hold a global mutex of SQLite.
 	parameters.Set("cache", "private")
 	request = engine.OpenRequest{Name: name, Parameters: parameters, Creates: mode == "" || mode == "rwc", IsReadOnly: mode == "ro"}
-	// SQLite does not decode '+' as a space.
-	return request, "file:" + url.PathEscape(name) + "?" + strings.ReplaceAll(parameters.Encode(), "+", "%20"), nil
+	return request, request.FormatURI(), nil
 }

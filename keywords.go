@@ -4,30 +4,15 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/pumice-fleetworks/picket/internal/client/sqlitevfs/linked"
 )
 
 const releaseKeyword = "RELEASE"
 
-// skipSeparators returns query from its first token that is neither a space, a comment nor a semicolon.
-func skipSeparators(query string) string {
-	for {
-		query = strings.TrimLeftFunc(query, func(r rune) bool { return unicode.IsSpace(r) || r == ';' || r == '\uFEFF' })
-		switch {
-		case strings.HasPrefix(query, "--"):
-			_, query, _ = strings.Cut(query, "\n")
-		case strings.HasPrefix(query, "/*"):
-			_, query, _ = strings.Cut(query[len("/*"):], "*/")
-		case strings.HasPrefix(query, "\x00"): // SQLite reads no further.
-			return ""
-		default:
-			return query
-		}
-	}
-}
-
 // startsWithKeyword is exact for a valid statement and a keyword that is no prefix of another first keyword.
 func startsWithKeyword(query, keyword string) bool {
-	query = skipSeparators(query)
+	query = linked.SkipSeparators(query)
 	return len(query) >= len(keyword) && strings.EqualFold(query[:len(keyword)], keyword)
 }
 
@@ -58,7 +43,7 @@ func classifyQuery(query string) queryKind {
 		return unknownQuery
 	}
 	kind := unknownQuery
-	for word := range strings.FieldsFuncSeq(skipSeparators(query), isWordSeparator) {
+	for word := range strings.FieldsFuncSeq(linked.SkipSeparators(query), isWordSeparator) {
 		switch isAfterWith := kind == readQuery; {
 		case isAfterWith && isWriteKeyword(word): // It may also be a function, or part of a literal.
 			return unknownQuery

@@ -52,6 +52,7 @@ func newRootCommand() *cobra.Command {
 		newTopCommand(flags),
 		newDatabaseCommand(flags),
 		newSnapshotCommand(flags),
+		newSQLCommand(flags),
 		newLimitCommand(flags),
 		newBackupCommand(flags),
 		newBenchCommand(flags),

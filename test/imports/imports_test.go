@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"admin/catalog", "admin/ownership", "monitor/etcdstore", "monitor/monitortest", "client/engine"},
 	{"monitor/daemon", "client/agent", "client/sqlitevfs"},
 	{"client/sqlitevfs/linked"},
-	{"admin/bench", "backup"},
+	{"admin/bench", "admin/sqlscript", "backup"},
 }
 
 // listPackages returns the lines that `go list` prints.

@@ -24,3 +24,10 @@ func BecomeAgent(claims ClaimStore, lineageFile *os.File) error {
 	host.IsAgent, host.AreCallsDirect, serverClaims.store = true, func() bool { return false }, claims
 	return savedLineages.restoreLineages(lineageFile)
 }
+
+// isAdministrative is set by BecomeAdministrative.
+var isAdministrative bool
+
+// BecomeAdministrative makes the process a command, which may open suspended and reserved databases, and leaves the disk cache to the applications.
+// It must precede every open.
+func BecomeAdministrative() { isAdministrative = true }

@@ -48,12 +48,20 @@ type OpenRequest struct {
 	Parameters url.Values
 	Creates    bool
 	IsReadOnly bool
+	// ChangeOptions, unless it is nil, sets the options that no URI can select.
+	ChangeOptions func(*quorum.OpenOptions)
 	// isInDestructor marks an open that may follow the exit's release of the leases, because the exit waits for its caller.
 	isInDestructor bool
 	// manager, unless it is nil, replaces the config parameter.
 	manager *volume.Manager
 	// worker is nil unless the request is a worker's.
 	worker *Worker
+}
+
+// FormatURI returns the URI with which SQLite opens the database.
+func (request OpenRequest) FormatURI() string {
+	// SQLite does not decode '+' as a space.
+	return "file:" + url.PathEscape(request.Name) + "?" + strings.ReplaceAll(request.Parameters.Encode(), "+", "%20")
 }
 
 func (request OpenRequest) usesTakeover() bool {
@@ -128,6 +136,9 @@ func (request OpenRequest) parseOptions() (quorum.OpenOptions, error) {
 func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error {
 	takeover, address := request.Parameters.Get(takeoverParameter), request.Parameters.Get(ownerAddressParameter)
 	options.RequestsHandover, options.OwnerAddress = takeover == "1", address
+	if request.ChangeOptions != nil {
+		request.ChangeOptions(options)
+	}
 	for _, key := range []string{groupCommitParameter, reacquireParameter, takeoverParameter} {
 		if value := request.Parameters.Get(key); request.Parameters.Has(key) && value != "0" && value != "1" {
 			return fmt.Errorf("%s is %q, expected 0 or 1", key, value)
@@ -136,7 +147,7 @@ func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error 
 	switch share := request.Parameters.Get(shareParameter); {
 	case request.Parameters.Has(shareParameter) && share != config.ShareHost && share != config.ShareProcess:
 		return fmt.Errorf("share is %q, expected host or process", share)
-	case options.RequestsHandover && request.Parameters.Get("mode") == "ro":
+	case request.usesTakeover() && request.Parameters.Get("mode") == "ro":
 		return errors.New("takeover=1 needs a connection that can write, but mode is ro")
 	}
 	return wire.ValidateOwnerAddress(address)

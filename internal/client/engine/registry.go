@@ -229,7 +229,9 @@ func (r *registry) createManager(clientConfig *config.Client, configPath string)
 	}
 	options := volume.Options{MemoryBudget: budget, MaxCacheSize: maxCacheSize, SharesCache: host.IsAgent, Logger: logger, TemporaryDirectory: host.GetVariable("TMPDIR")}
 	options.HasFixedCache = !hasAddressSpace(budget + hostAddressSpace)
-	if clientConfig.CacheDirectory != "" {
+	if isAdministrative {
+		client.AllowAdministration()
+	} else if clientConfig.CacheDirectory != "" {
 		if options.DiskCache, err = createDiskCache(clientConfig, client); err != nil {
 			client.Close()
 			return nil, err

@@ -104,6 +104,17 @@ func (l *Lease) handleEviction() {
 // ReserveFor makes the release of l reserve the database for the owner with address.
 func (l *Lease) ReserveFor(address string) { l.updateState(func(s *state) { s.nextAddress = address }) }
 
+// HasNextAddress reports whether ReserveFor has named an address.
+func (l *Lease) HasNextAddress() bool { return l.state.Load().nextAddress != "" }
+
+// GetReleasingAddress returns the address of the owner that has released the lease after this open's request, or "".
+func (w *Watcher) GetReleasingAddress() string {
+	if w.handover.token == 0 || !w.lastLock.IsReleased {
+		return ""
+	}
+	return w.lastLock.Owner.Address
+}
+
 // CheckNotSuspended refuses an application if last, the end of the log or the latest position on a majority of the home group, is suspended.
 func (l *Lease) CheckNotSuspended(last wire.Position) error {
 	if last.IsSuspended && !l.Client.IsAdministrative {

@@ -50,6 +50,8 @@ type Watcher struct {
 	// delay doubles with each pause.
 	delay    time.Duration
 	handover handoverRequest
+	// lastLock is the most recent lock in the latest probes of a majority.
+	lastLock wire.Lock
 	// evictionTimes has, by token, the time from which EvictOwner evicts each owner that it has selected.
 	evictionTimes map[uint64]time.Time
 }
@@ -72,7 +74,9 @@ func (w *Watcher) probeOwner(ctx context.Context, l *Lease, view *cluster.View) 
 	}
 	// Only a majority is sure to have the end of a suspension.
 	if states := ListStates(probes.Successes, probes.Failures); len(states) >= majority {
-		if refusal := l.CheckNotSuspended(MergeStates(states).Last); refusal != nil {
+		merged := MergeStates(states)
+		w.lastLock = merged.Lock
+		if refusal := l.CheckNotSuspended(merged.Last); refusal != nil {
 			return nil, cluster.MarkPermanent(refusal)
 		}
 	}

@@ -168,7 +168,8 @@ func (s *Session) Close(ctx context.Context, final *wire.Checkpoint) error {
 		// The checkpoint only shortens the next recovery, so one attempt is enough.
 		if checkpoint := final; checkpoint != nil {
 			s.addOrigin(checkpoint)
-			if final = nil; s.writer.SendCheckpoint(ctx, view, *checkpoint, true) == nil {
+			releasesLease := !s.lease.HasNextAddress() // Only a wire.Release carries that.
+			if final = nil; s.writer.SendCheckpoint(ctx, view, *checkpoint, releasesLease) == nil && releasesLease {
 				return nil
 			}
 		}
