@@ -15,7 +15,7 @@ func drawOwnerAddress() string { return fmt.Sprint("app-", rand.IntN(2)) }
 // runCommands moves, evicts and suspends the database until ctx ends.
 func (v viewer) runCommands(ctx context.Context) error {
 	commandCount := 0
-	return v.repeatOperation(ctx, 6*v.options.TimeScale, func(context.Context) error {
+	return v.repeatOperation(ctx, 8*v.options.TimeScale, func(context.Context) error {
 		switch commandCount++; commandCount % 4 {
 		case 0:
 			v.runCommand(history.Move, "--to", drawOwnerAddress())
