@@ -35,6 +35,20 @@ A loop over `next()` that writes is still refused. At its first write it cannot 
 
 Two first attempts failed. The check's own query went through the wrappers, and recursed. And the flag for a retained lock was taken by the event of FTS5's statement within the failed commit, so it now lasts while another statement is executing.
 
+## Cost
+
+These are times relative to a process without the extension, whose database is a local file in WAL mode. The three processes ran on one core in turns of 200 statements, and each figure is the median of 100 such ratios. The machine had a load of 200 on 32 cores.
+Each cell has the range over a query, an update, an iteration and a query with its preparation, all within one transaction, and over 10 and 10,000 idle statements.
+
+| Connector | Local file | Picket |
+|---|---|---|
+| `node:sqlite` on Node.js 26 | 1.03 to 1.12 | 1.00 to 1.20 |
+| better-sqlite3 13 | 0.99 to 1.08 | 0.93 to 1.09 |
+| PHP 8.2 | 0.95 to 1.06 | 1.05 to 1.19, and once 1.26 |
+
+Outside a transaction, a query on Picket takes 0.4 to 0.6 times as long, because its locks need no system call. PHP's query first took 1.5 times as long, because each `fetchAll()` called `errorInfo()`. It now asks `sqlite3_errcode` first.
+An update still costs 1.11 to 1.15 times as much, probably because SQLite reads the clock twice for the profile event. Caching the class of `fetchAll()` gained nothing, and was not kept.
+
 ## The classifier
 
 It matched prefixes, so it missed the name in `ROLLBACK TRANSACTION name TO savepoint`, and took the name `today` for `TO`. It now reads tokens. `TestDifferentialStatementKinds` compares it with SQLite's authorizer on 200,000 generated texts, in three versions of SQLite.

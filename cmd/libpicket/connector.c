@@ -114,7 +114,7 @@ void picket_set_rollback_hook(sqlite3 *connection, const abi_function *slots,
 // Each generation of forked processes needs static storage for a thread-local variable.
 static pthread_key_t flag_key;
 
-static void create_flag_key(void) {
+__attribute__((constructor)) static void create_flag_key(void) {
     if (pthread_key_create(&flag_key, NULL) != 0) {
         flag_key = PTHREAD_KEYS_MAX; // The other functions refuse it.
     }
@@ -123,8 +123,6 @@ static void create_flag_key(void) {
 enum { WRAPPER_FLAG = 1, ROLLBACK_FLAG = 2 };
 
 static bool swap_flag(uintptr_t flag, bool value) {
-    static pthread_once_t once = PTHREAD_ONCE_INIT;
-    pthread_once(&once, create_flag_key);
     uintptr_t flags = (uintptr_t)pthread_getspecific(flag_key);
     bool previous = (flags & flag) != 0;
     if (previous != value) {

@@ -20,15 +20,20 @@ typedef struct {
 } php_value; // zval
 
 typedef struct {
-    void *unused[3];
-    void *function;
-    php_value this_value;
-} php_frame; // The start of zend_execute_data.
-
-typedef struct {
-    uint64_t unused[3];
+    uint64_t unused[2], length;
     char text[];
 } php_string; // zend_string
+
+typedef struct {
+    uint64_t unused;
+    php_string *name;
+} php_function; // The start of zend_function.
+
+typedef struct {
+    void *unused[3];
+    php_function *function;
+    php_value this_value;
+} php_frame; // The start of zend_execute_data.
 
 enum { TYPE_STRING = 6, TYPE_ARRAY = 7, TYPE_OBJECT = 8 };
 enum { TYPE_INFO_OBJECT = 0x308 };                                           // IS_OBJECT_EX
@@ -37,6 +42,11 @@ enum { SQL_STATE_INDEX, DRIVER_CODE_INDEX, MESSAGE_INDEX, ERROR_INFO_SIZE }; // 
 typedef void internal_executor(php_frame *frame, php_value *result);
 
 static internal_executor *next_executor;
+
+// Its value is the connection with a Picket database whose statement the thread's fetchAll has run
+// to its end. That statement keeps it open until the method returns.
+static pthread_key_t fetching_key;
+static const abi_function *_Atomic fetching_slots; // PHP has one copy of SQLite.
 
 static bool has_type(const php_value *value, unsigned char type) {
     return value != NULL && (unsigned char)value->type_info == type;
@@ -91,31 +101,58 @@ static bool is_in_statement_method(const char *method_name) {
 
 static bool is_in_fetch_all(void) { return is_in_statement_method("fetchAll"); }
 
+// Every call of a built-in function passes this.
+static bool is_fetch_all(const php_frame *frame) {
+    return has_type(&frame->this_value, TYPE_OBJECT) && frame->function->name != NULL &&
+           frame->function->name->length == strlen("fetchAll") && is_in_fetch_all();
+}
+
+// The call of errorInfo() would cost half as much as a small query.
+static bool take_fetch_failure(void) {
+    sqlite3 *connection = pthread_getspecific(fetching_key);
+    if (connection == NULL) {
+        return false;
+    }
+    (void)pthread_setspecific(fetching_key, NULL);
+    int code = ((int (*)(sqlite3 *))fetching_slots[SLOT_errcode])(connection);
+    return code != ABI_OK && code != ABI_DONE;
+}
+
 // A frame is valid only before its call: that of a Closure replaces the frame's object or clears
 // its function, and can free both.
 static void execute_and_check(php_frame *frame, php_value *result) {
-    if (!has_type(&frame->this_value, TYPE_OBJECT) || !is_in_fetch_all()) {
+    if (!is_fetch_all(frame)) {
         next_executor(frame, result);
         return;
     }
-    picket_swap_thread_flag(false);
+    (void)pthread_setspecific(fetching_key, NULL); // An earlier call may have had no hook.
     void *class = CALL_HOST(void *, "zend_get_executed_scope", (void))();
     php_value statement = {.pointer = frame->this_value.pointer, .type_info = TYPE_INFO_OBJECT};
     CALL_HOST(void, "zval_add_ref", (php_value *))(&statement);
     next_executor(frame, result);
     void *function = frame->function; // Exceptions and destructors need one.
     frame->function = function != NULL ? function : FIND_HOST_SYMBOL("zend_pass_function");
-    if (picket_swap_thread_flag(false)) {
+    if (take_fetch_failure()) {
         check_statement(class, statement.pointer);
     }
     CALL_HOST(void, "zval_ptr_dtor", (php_value *))(&statement);
     frame->function = function;
 }
 
-// The thread's flag says that a statement has ended on a connection with a Picket database.
-static int handle_statement_end(unsigned event, void *slots, void *statement, void *duration) {
+// SQLITE_BUSY in its commit leaves a write active. The cycle collector can end a statement too, and
+// then close its connection.
+static bool has_ended_in_step(const abi_function *slots, void *statement) {
+    return !((int (*)(void *))slots[SLOT_stmt_busy])(statement) ||
+           (!((int (*)(void *))slots[SLOT_stmt_readonly])(statement) &&
+            !picket_is_ending_statement(slots));
+}
+
+static int handle_statement_end(unsigned event, void *context, void *statement, void *duration) {
+    const abi_function *slots = context;
     picket_check_retained_lock(slots, statement);
-    picket_swap_thread_flag(true);
+    if (next_executor != NULL && is_in_fetch_all() && has_ended_in_step(slots, statement)) {
+        (void)pthread_setspecific(fetching_key, picket_get_connection(slots, statement));
+    }
     return 0;
 }
 
@@ -198,7 +235,7 @@ static bool can_use_jit(void) {
 // other processes, which may not have loaded this library.
 static void install_executor(void) {
     picket_notify_read_failure = check_unhooked_fetch;
-    if (!can_use_jit()) {
+    if (!can_use_jit() && pthread_key_create(&fetching_key, NULL) == 0) {
         internal_executor **executor = FIND_HOST_SYMBOL("zend_execute_internal");
         next_executor = *executor != NULL ? *executor : FIND_HOST_SYMBOL("execute_internal");
         *executor = execute_and_check;
@@ -213,6 +250,7 @@ bool picket_is_php_host(void) {
 
 void picket_watch_php_connection(sqlite3 *connection, const abi_function *slots) {
     static pthread_once_t once = PTHREAD_ONCE_INIT;
+    fetching_slots = slots;
     pthread_once(&once, install_executor);
     picket_set_rollback_hook(connection, slots, handle_rollback);
     watch_statements(connection, slots);

@@ -77,6 +77,20 @@ if (!has_jit()) {
     expect_failure(1, fn () => $database->query('SELECT abs(column1) FROM (VALUES (1), (-9223372036854775807 - 1))')->fetchAll());
 }
 
+// A reader blocks the commit, which leaves the statement active.
+if (!has_jit() && $database->query('PRAGMA journal_mode')->fetchColumn() !== 'wal') {
+    $rows = (new PDO("sqlite:$argv[1]"))->query('SELECT value FROM large');
+    $database->exec('PRAGMA busy_timeout=0');
+    $insert->execute(['failed']);
+    expect_failure(5, fn () => $insert->fetchAll());
+    try {
+        $insert->closeCursor();
+    } catch (PDOException) {
+        // The reset repeats the commit.
+    }
+    $rows = null;
+}
+
 $database->beginTransaction();
 $database->exec("INSERT INTO item(value) VALUES ('failed')");
 fail_in_outage(fn () => $database->commit());
