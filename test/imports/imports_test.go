@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"platform/blocking", "platform/channels", "platform/quota", "platform/clock", "platform/coroutine", "protocol/codec", "platform/durable", "platform/heapgoal", "platform/latency", "platform/observable", "platform/panics", "platform/sharedmemory", "platform/paths", "platform/release", "platform/prefetch", "platform/sysmemory", "client/engineabi", "client/spillfile", "client/timing"},
 	{"node/readcache", "protocol/servertiming", "platform/disk", "platform/dutycycle", "protocol/placement", "admin/sqlitefile", "backup/bucket"},
 	{"protocol/delta", "protocol/delta/deltatest", "platform/disk/memdisk", "client/blockcache", "client/blockset", "client/btree", "client/pagestore", "protocol/wire", "node/wal"},
-	{"node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},
+	{"client/runahead", "node/acceptor", "node/admission", "node/catchup", "node/walwire", "backup/archive", "transport"},
 	{"client/diskcache", "node/clientreports", "transport/fanout", "transport/security", "node/logstore", "node/shardstore"},
 	{"client/diskcache/diskcachetest", "protocol/commitlog", "platform/config", "node/diskhistory", "node/hintstore", "node/shardstore/shardtest", "client/cluster"},
 	{"client/activity", "client/forwarder", "client/lease", "monitor/audit", "monitor/recovery", "node/repair"},

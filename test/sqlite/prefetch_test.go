@@ -19,12 +19,12 @@ type readCounts struct {
 	FetchedBlockCount int `json:"fetched_blocks"`
 }
 
-// countColdReads runs statement in a new process. Each miss is a round trip that it waits for.
+// countColdReads runs statement in a new process, with the streaming read-ahead alone. Each miss is a round trip that it waits for.
 func countColdReads(t *testing.T, cluster *harness.Cluster, budgetMiB int, database, statement, expected string) (counts readCounts) {
 	t.Helper()
 	clientConfig := cluster.LoadClientConfig()
 	clientConfig.MemoryBudgetMiB = budgetMiB
-	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Extension, Database: database, ConfigPath: cluster.SaveClientConfig(clientConfig)})
+	client := cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Extension, Database: database + "?run_ahead=0", ConfigPath: cluster.SaveClientConfig(clientConfig)})
 	client.ExpectOutput(statement, expected)
 	require.NoError(t, json.Unmarshal([]byte(client.MustExecute("PRAGMA picket_status")), &counts))
 	client.MustClose()

@@ -34,6 +34,7 @@ type Metrics struct {
 	backlogBytes                 uint64
 	databaseCount, slowNodeCount int
 	diskCache                    diskcache.Status
+	otherCounters                exposition
 }
 
 // AddDiskCache adds the counters of one disk cache.
@@ -49,6 +50,11 @@ func (m *Metrics) AddDiskCache(status diskcache.Status) {
 	m.diskCache.Size += status.Size
 	m.diskCache.ErrorCount += status.ErrorCount
 	m.diskCache.TimeoutCount += status.TimeoutCount
+}
+
+// AddCounter adds a counter of a higher layer.
+func (m *Metrics) AddCounter(name, help string, value uint64) {
+	m.otherCounters.addMetric(name, "counter", help, value)
 }
 
 // FormatText returns the Prometheus text format 0.0.4. The Prometheus library would add net/http and Protocol Buffers to every application.
@@ -77,7 +83,7 @@ func (m *Metrics) FormatText() string {
 	text.addMetric("slow_nodes", "gauge", "Nodes that the process finds slow.", m.slowNodeCount)
 	text.addHistogram("commit_duration_seconds", "Time from an encoded commit to its result.", &m.totals.CommitLatencies)
 	text.addHistogram("read_duration_seconds", "Time of a read that missed the cache.", &m.totals.ReadLatencies)
-	return text.String()
+	return text.String() + m.otherCounters.String()
 }
 
 type exposition struct{ strings.Builder }

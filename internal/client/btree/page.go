@@ -39,6 +39,9 @@ func (p page) isInterior() bool {
 	return p.getType() == interiorTableType || p.getType() == interiorIndexType
 }
 
+// IsLeaf reports whether content, which is not the first page of its file, has the type of a leaf.
+func IsLeaf(content []byte) bool { return content[0] == leafTableType || content[0] == leafIndexType }
+
 func (p page) getCellPointers() []byte {
 	if p.getType()&leafTypeFlag != 0 {
 		return p.content[p.headerOffset+leafHeaderSize:]
@@ -81,10 +84,13 @@ func (p page) appendChildIndexes(indexes []uint32) []uint32 {
 
 // findChildIndex returns the child of an interior table page that covers rowID.
 func (p page) findChildIndex(rowID int64) uint32 {
-	return p.getChildIndex(sort.Search(p.countCells(), func(cellIndex int) bool {
-		key, _ := parseVarint(p.getCell(cellIndex)[pageNumberSize:])
-		return int64(key) >= rowID
-	}))
+	return p.getChildIndex(sort.Search(p.countCells(), func(cellIndex int) bool { return p.getRowIDBound(cellIndex) >= rowID }))
+}
+
+// getRowIDBound returns the highest row ID that the child of a cell of an interior table page can have.
+func (p page) getRowIDBound(cellIndex int) int64 {
+	key, _ := parseVarint(p.getCell(cellIndex)[pageNumberSize:])
+	return int64(key)
 }
 
 // parseRow returns a cell of a table leaf. payload extends to the end of the page.

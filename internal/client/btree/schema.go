@@ -39,17 +39,41 @@ type Schema struct {
 	HasUnknownOptions bool
 }
 
+// Header has the fields of a file's header that change only with the schema.
+type Header struct {
+	// UsableSize omits the reserved bytes at the end of each page.
+	PageSize, UsableSize int
+	Cookie, Encoding     uint32
+}
+
+// IsValid reports whether SQLite accepts the sizes.
+func (h Header) IsValid() bool {
+	return h.UsableSize >= minUsableSize && h.PageSize&(h.PageSize-1) == 0 && h.PageSize <= 1<<16
+}
+
+// ReadHeader reports whether the file starts with SQLite's magic string.
+func ReadHeader(readAt func(p []byte, offset int64) bool) (header Header, isFound bool) {
+	content := make([]byte, fileHeaderSize)
+	if !readAt(content, 0) || !bytes.HasPrefix(content, []byte(fileMagic)) {
+		return Header{}, false
+	}
+	pageSize := int(content[pageSizeOffset])<<8 | int(content[pageSizeOffset+1]&1)<<16 // The value 1 means 65,536.
+	return Header{
+		PageSize: pageSize, UsableSize: pageSize - int(content[reservedSizeOffset]),
+		Cookie: binary.BigEndian.Uint32(content[SchemaCookieOffset:]), Encoding: binary.BigEndian.Uint32(content[encodingOffset:]),
+	}, true
+}
+
 // ReadSchema returns the zero Schema for a file without a valid header. It reads no further page once readAt has returned false.
 func ReadSchema(readAt func(p []byte, offset int64) bool) Schema {
-	header := make([]byte, fileHeaderSize)
-	if !readAt(header, 0) || !bytes.HasPrefix(header, []byte(fileMagic)) {
+	header, isFound := ReadHeader(readAt)
+	if !isFound {
 		return Schema{}
 	}
-	schema := Schema{Cookie: binary.BigEndian.Uint32(header[SchemaCookieOffset:]), Encoding: binary.BigEndian.Uint32(header[encodingOffset:])}
-	pageSize := int(header[pageSizeOffset])<<8 | int(header[pageSizeOffset+1]&1)<<16 // The value 1 means 65,536.
-	hasher := treeHasher{Hash: sha256.New(), rows: sha256.New(), usableSize: pageSize - int(header[reservedSizeOffset]), isVisited: map[uint32]bool{}}
+	schema := Schema{Cookie: header.Cookie, Encoding: header.Encoding}
+	hasher := treeHasher{Hash: sha256.New(), rows: sha256.New(), usableSize: header.UsableSize, isVisited: map[uint32]bool{}}
 	hasher.isReadable = hasher.usableSize >= minUsableSize
-	hasher.reader = treeReader{pageSize: pageSize, readAt: func(p []byte, offset int64) bool {
+	hasher.reader = treeReader{pageSize: header.PageSize, readAt: func(p []byte, offset int64) bool {
 		hasher.isReadable = hasher.isReadable && readAt(p, offset)
 		return hasher.isReadable
 	}}

@@ -18,7 +18,7 @@ func (s *Session) StartRead(c Call, waiter volume.FetchWaiter, batch *transport.
 	}
 	defer panics.Recover(func(err error) { GetLogger().Error("cannot start a read", "offset", c.Offset, "error", err) })
 	f := s.files.getValue(c.Handle)
-	if f.database.isReader || f.prefetcher.MayBlock(f.countUnreportedPages()) {
+	if f.database.isReader || f.predictor != nil && f.predictor.IsAwaitingRead() || f.prefetcher.MayBlock(f.countUnreportedPages()) {
 		return false
 	}
 	f.reportReads()

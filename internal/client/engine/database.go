@@ -13,6 +13,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/pagestore"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/runahead"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/panics"
 )
@@ -50,6 +51,9 @@ type Database struct {
 	// unsettledCommit is nil unless the status has engineabi.StatusUnsettled. commitMutex guards it.
 	unsettledCommit *unknownCommit
 	settlements     singleflight.Group
+
+	runAheadOnce sync.Once
+	runAhead     *runahead.Database
 
 	handover handoverState
 	// lineage is nil except in the agent. See reopen.go for this and the next.

@@ -10,6 +10,7 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/client/btree"
 	"github.com/pumice-fleetworks/picket/internal/client/engineabi"
 	"github.com/pumice-fleetworks/picket/internal/client/quorum"
+	"github.com/pumice-fleetworks/picket/internal/client/runahead"
 	"github.com/pumice-fleetworks/picket/internal/client/volume"
 	"github.com/pumice-fleetworks/picket/internal/platform/coroutine"
 )
@@ -55,6 +56,7 @@ type file struct {
 	queueError   error                // See applyQueue.
 	appliedCount uint32               // The part of FileState.WriteCount that transaction or wal has.
 	prefetcher   btree.Prefetcher
+	predictor    *runahead.Predictor // Nil before the first OpRunAhead.
 	asyncFetch   volume.AsyncFetch
 	// fetchedOffset is that of the page of the last Session.StartRead, until the prefetcher has seen it. Else it is 0.
 	fetchedOffset int64
@@ -387,7 +389,8 @@ func (f *file) runPragma(name string) (string, error) {
 	case "picket_metrics":
 		return FormatMetrics(), nil
 	case "picket_status":
-		return encodeStatus(f.database.volume.GetStatus())
+		f.recordPredictedReads(f.state.History.PrefetchedBlocks[:f.state.History.PrefetchedCount])
+		return encodeStatus(databaseStatus{f.database.volume.GetStatus(), f.database.getRunAhead().GetCounters()})
 	default:
 		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_metrics, picket_drop_cache, picket_warm_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)
 	}

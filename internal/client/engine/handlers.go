@@ -45,7 +45,7 @@ var handlers = [engineabi.OperationCount]handler{
 
 	engineabi.OpClose: handleFile(engineabi.SQLiteIOErr, func(f *file, _ Call) error { return f.close() }),
 	engineabi.OpRead: handleFile(engineabi.SQLiteIOErrRead, func(f *file, c Call) error {
-		return f.finishRead(f.read(c.Payload, c.Offset))
+		return f.finishRead(f.readBesidePass(c.Payload, c.Offset))
 	}),
 	engineabi.OpWrite: handleFile(engineabi.SQLiteIOErrWrite, func(f *file, c Call) error {
 		if isUnjournaled := c.getFlag(); isUnjournaled {
@@ -112,6 +112,7 @@ var handlers = [engineabi.OperationCount]handler{
 		f.reportReads()
 		return nil
 	}),
+	engineabi.OpRunAhead: handleFile(engineabi.SQLiteIOErr, runAhead),
 	// This runs beside the connection's other calls, so it may not use the file's state.
 	engineabi.OpReportScan: {errorCode: engineabi.SQLiteIOErr, serve: func(s *Session, c Call) error {
 		blocks := unsafe.Slice((*uint32)(unsafe.Pointer(unsafe.SliceData(c.Payload))), len(c.Payload)/4)

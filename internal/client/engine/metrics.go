@@ -19,5 +19,10 @@ func FormatMetrics() string {
 	for _, manager := range managers {
 		manager.AddMetrics(&metrics)
 	}
+	counters := shadowPool.GetCounters()
+	metrics.AddCounter("run_ahead_passes_total", "Statements that ran on a shadow connection to find their uncached pages.", counters.PassCount)
+	metrics.AddCounter("run_ahead_requested_pages_total", "Uncached pages that those passes found.", counters.RequestedPageCount)
+	metrics.AddCounter("run_ahead_used_pages_total", "Those pages that the real statement read.", counters.UsedPageCount)
+	metrics.AddCounter("run_ahead_waits_before_lock_total", "Round trips for such pages that writers waited for before their lock.", counters.LockFreeWaitCount)
 	return metrics.FormatText()
 }

@@ -83,6 +83,7 @@ func (s *Session) openNewFile(c Call) (*file, error) {
 func createFile(database *Database, request OpenRequest, sharedState *engineabi.FileState) (f *file, err error) {
 	f = &file{database: database, sharedState: sharedState}
 	f.state.UsesGroupCommit = request.Parameters.Get(groupCommitParameter) == "1" && !database.isReader
+	f.state.UsesRunAhead = request.Parameters.Get(runAheadParameter) != "0"
 	if sharedState != nil {
 		sharedState.Claims = engineabi.Claims{}
 		f.claims, f.token = &sharedState.Claims, rand.Uint64()

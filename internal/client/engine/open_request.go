@@ -24,13 +24,14 @@ const (
 	lockTimeoutParameter  = "lock_timeout"
 	ownerAddressParameter = "owner_address"
 	reacquireParameter    = "reacquire"
+	runAheadParameter     = "run_ahead"
 	shareParameter        = "share"
 	snapshotParameter     = "snapshot"
 	takeoverParameter     = "takeover"
 )
 
 var (
-	picketParameters = []string{configParameter, groupCommitParameter, lockTimeoutParameter, ownerAddressParameter, reacquireParameter, shareParameter, snapshotParameter, takeoverParameter}
+	picketParameters = []string{configParameter, groupCommitParameter, lockTimeoutParameter, ownerAddressParameter, reacquireParameter, runAheadParameter, shareParameter, snapshotParameter, takeoverParameter}
 	// foreignParameters reach the VFS although they are meant for another layer.
 	// So do those of the Go drivers, which start with an underscore.
 	foreignParameters = []string{
@@ -139,7 +140,7 @@ func (request OpenRequest) parseOwnerOptions(options *quorum.OpenOptions) error 
 	if request.ChangeOptions != nil {
 		request.ChangeOptions(options)
 	}
-	for _, key := range []string{groupCommitParameter, reacquireParameter, takeoverParameter} {
+	for _, key := range []string{groupCommitParameter, reacquireParameter, runAheadParameter, takeoverParameter} {
 		if value := request.Parameters.Get(key); request.Parameters.Has(key) && value != "0" && value != "1" {
 			return fmt.Errorf("%s is %q, expected 0 or 1", key, value)
 		}

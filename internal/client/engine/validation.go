@@ -109,7 +109,7 @@ func (f *file) importCall(c *Call) error {
 	if state.QueueSize == 0 && f.database.remoteWriter.Load() != f && cap(f.queueCopy) > retainedQueueCapacity {
 		f.queueCopy = nil
 	}
-	if ignoresQueue := c.Operation == engineabi.OpReportReads || c.Operation == engineabi.OpRead && f.wal != nil; ignoresQueue {
+	if ignoresQueue := c.Operation == engineabi.OpReportReads || c.Operation == engineabi.OpRunAhead || c.Operation == engineabi.OpRead && f.wal != nil; ignoresQueue {
 		c.Queue = nil
 		return nil
 	}

@@ -100,6 +100,10 @@ const (
 	// OpReportScan takes an array like ReadHistory.PrefetchedBlocks, and returns the next DeferredCount.
 	// It may overlap other calls of its file.
 	OpReportScan
+	// OpRunAhead takes the executing statement's text, a NUL, and its expanded text if there is one. Offset is that of the page that it has missed,
+	// or 0 for a write that has no lock yet. Frame.PageNumber is a hash of the text without its literals, and Argument has the RunAhead flags.
+	// It returns the number of further such occasions of that hash that need no call, up to MaxSkipCount.
+	OpRunAhead
 	// OpWaitForLock sleeps for Offset microseconds, or until the lock level in Argument is granted. The write lock of WAL mode
 	// counts as SQLiteLockReserved. It may overlap other calls too, and answers SQLiteNotFound for a closed file.
 	// An Offset of 0 stands for the short wait before a retry that no sleep has preceded.
@@ -155,6 +159,20 @@ const (
 	StartMayReopen = 1 << iota
 	// StartAfterFailedCommit means that the worker has a commit to the database that may be unsettled, perhaps from an earlier agent.
 	StartAfterFailedCommit
+)
+
+// The flags of OpRunAhead. The bits from RunAheadMissUnit on count the misses of the statement's execution.
+const (
+	RunAheadIsWrite = 1 << iota
+	RunAheadHasForeignKeys
+	RunAheadMissUnit
+)
+
+const (
+	// MaxSkipCount bounds the result of OpRunAhead.
+	MaxSkipCount = 1024
+	// LongExecutionMissCount is the number of misses of one execution at which the glue ignores that result, as it does at each doubling.
+	LongExecutionMissCount = 8
 )
 
 // CommitMode is what the first phase of a commit does. sqlitevfs/commit.c chooses it.

@@ -125,6 +125,8 @@ type FileState struct {
 	IsReader bool
 	// UsesGroupCommit marks a connection with group_commit=1.
 	UsesGroupCommit bool
+	// UsesRunAhead is false for a connection with run_ahead=0.
+	UsesRunAhead bool
 	// NeedsEngine makes the glue pass the next callback on, for example after an error.
 	NeedsEngine bool
 	// HasFailedRead counts from when SQLite has taken its read lock.

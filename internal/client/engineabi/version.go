@@ -3,4 +3,4 @@
 package engineabi
 
 // AgentVersion is a checksum of the constants and structures of this package, and of sqlitevfs/cache.h.
-const AgentVersion = 2096970978
+const AgentVersion = 910231768

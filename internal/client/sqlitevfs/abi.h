@@ -55,6 +55,7 @@ enum {
     ABI_OPEN_WAL = 0x80000,
 
     ABI_ACCESS_EXISTS = 0,
+    ABI_DBCONFIG_ENABLE_FKEY = 1002,
     ABI_DBCONFIG_WRITABLE_SCHEMA = 1011,
 
     ABI_IOCAP_SAFE_APPEND = 0x200,
@@ -86,6 +87,9 @@ enum {
     ABI_SHM_EXCLUSIVE = 8,
     ABI_SHM_NLOCK = 8,
 
+    ABI_STMTSTATUS_VM_STEP = 4,
+    ABI_STMTSTATUS_RUN = 6,
+
     ABI_TRACE_STMT = 1,
     ABI_TRACE_PROFILE = 2,
     ABI_TXN_NONE = 0,
@@ -97,6 +101,7 @@ enum {
 
 // SLOT_x is the index of x in sqlite3_api_routines, an array of function pointers.
 enum {
+    SLOT_bind_parameter_count = 7,
     SLOT_close = 16,
     SLOT_column_name = 30,
     SLOT_data_count = 48,
@@ -139,6 +144,7 @@ enum {
     SLOT_create_function_v2 = 162,
     SLOT_db_mutex = 164,
     SLOT_log = 167,
+    SLOT_stmt_status = 170,
     SLOT_db_filename = 180,
     SLOT_db_readonly = 181,
     SLOT_db_release_memory = 182,
@@ -249,6 +255,8 @@ struct abi_vfs {
     X(int, stmt_busy, (sqlite3_stmt *))                                                            \
     X(const char *, column_name, (sqlite3_stmt *, int))                                            \
     X(void, interrupt, (sqlite3 *))                                                                \
+    X(int, stmt_status, (sqlite3_stmt *, int, int))                                                \
+    X(int, bind_parameter_count, (sqlite3_stmt *))                                                 \
     X(int, stmt_readonly, (sqlite3_stmt *))                                                        \
     X(int, db_config, (sqlite3 *, int, ...))                                                       \
     X(int, get_autocommit, (sqlite3 *))                                                            \

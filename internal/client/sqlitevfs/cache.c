@@ -191,6 +191,7 @@ static read_status read_cache(picket_file *file, char *data, int size, int64_t o
 int picket_read_through_cache(picket_file *file, char *data, int size, int64_t offset) {
     read_status status = read_cache(file, data, size, offset);
     if (status == READ_MISSED) {
+        picket_run_ahead_of_miss(file, offset);
         abi_int64 is_in_cache = false;
         int code = CALL_FILE(file, OP_READ, .argument = true, .payload = data, .size = size,
                              .offset = offset, .result = &is_in_cache);

@@ -237,6 +237,7 @@ int picket_confirm_commit(picket_file *file) {
 // Precedes the release of the lock that excludes other writers, which stores a deferred WAL commit.
 // A second phase makes the same calls as a rollback until then, but raises the data version.
 void picket_end_writing(picket_file *file) {
+    file->run_ahead.has_run_before_lock = false;
     bool is_committing = file->is_deferred && !file->is_rollback &&
                          picket_get_data_version(file) != file->data_version;
     if (file->wal == NULL) {

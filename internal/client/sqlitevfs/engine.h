@@ -57,20 +57,21 @@ enum {
     OP_END_TRANSACTION = 32,
     OP_REPORT_READS = 33,
     OP_REPORT_SCAN = 34,
-    OP_WAIT_FOR_LOCK = 35,
-    OP_PASS_LOCK = 36,
-    OP_RUN_PRAGMA = 37,
-    OP_REPORT_JOURNAL_OFF = 38,
-    OP_OPEN_WAL = 39,
-    OP_CLOSE_WAL = 40,
-    OP_READ_WAL = 41,
-    OP_COUNT_FRAMES = 42,
-    OP_WRITE_WAL = 43,
-    OP_REFUSE_WAL_WRITE = 44,
-    OP_REFUSE_SAVED_SNAPSHOT = 45,
-    OP_LOCK_INDEX = 46,
-    OP_UNLOCK_INDEX = 47,
-    OPERATION_COUNT = 48,
+    OP_RUN_AHEAD = 35,
+    OP_WAIT_FOR_LOCK = 36,
+    OP_PASS_LOCK = 37,
+    OP_RUN_PRAGMA = 38,
+    OP_REPORT_JOURNAL_OFF = 39,
+    OP_OPEN_WAL = 40,
+    OP_CLOSE_WAL = 41,
+    OP_READ_WAL = 42,
+    OP_COUNT_FRAMES = 43,
+    OP_WRITE_WAL = 44,
+    OP_REFUSE_WAL_WRITE = 45,
+    OP_REFUSE_SAVED_SNAPSHOT = 46,
+    OP_LOCK_INDEX = 47,
+    OP_UNLOCK_INDEX = 48,
+    OPERATION_COUNT = 49,
     OPEN_CREATES = 1,
     OPEN_READ_ONLY = 2,
     OPEN_AS_MAIN = 4,
@@ -82,6 +83,11 @@ enum {
     OPEN_WITH_WAL = 256,
     START_MAY_REOPEN = 1,
     START_AFTER_FAILED_COMMIT = 2,
+    RUN_AHEAD_IS_WRITE = 1,
+    RUN_AHEAD_HAS_FOREIGN_KEYS = 2,
+    RUN_AHEAD_MISS_UNIT = 4,
+    MAX_SKIP_COUNT = 1024,
+    LONG_EXECUTION_MISS_COUNT = 8,
     COMMIT_NOW = 0,
     COMMIT_DEFERRED = 1,
     COMMIT_REFUSED = 2,
@@ -127,7 +133,7 @@ enum {
     AGENT_REQUEST_PENDING = 0,
     AGENT_REQUEST_AWAITED = 1,
     AGENT_REQUEST_COMPLETE = 2,
-    AGENT_VERSION = 2096970978,
+    AGENT_VERSION = 910231768,
 };
 
 _Static_assert(ABI_OK == 0, "expected the value in Go");
@@ -271,6 +277,7 @@ typedef struct {
     uint32_t write_count;
     bool is_reader;
     bool uses_group_commit;
+    bool uses_run_ahead;
     bool needs_engine;
     bool has_failed_read;
     bool has_transaction;
@@ -279,7 +286,7 @@ typedef struct {
     bool has_failed_commit;
     picket_read_history history;
 } picket_file_state;
-_Static_assert(sizeof(picket_file_state) == 1192, "expected the size in Go");
+_Static_assert(sizeof(picket_file_state) == 1200, "expected the size in Go");
 
 typedef struct {
     uint64_t version;
@@ -299,13 +306,13 @@ typedef struct {
     uint32_t status;
     uint32_t drain_phase;
     uint32_t has_admitted_thread;
-    int32_t error_codes[48];
+    int32_t error_codes[49];
     uint32_t worker_heartbeat_count;
     uint32_t agent_heartbeat_count;
     uint32_t newest_request;
     bool presents_renewals;
 } picket_session_state;
-_Static_assert(sizeof(picket_session_state) == 220, "expected the size in Go");
+_Static_assert(sizeof(picket_session_state) == 224, "expected the size in Go");
 
 typedef struct {
     picket_message message;
@@ -325,12 +332,12 @@ typedef struct {
     uint8_t payload[65536];
     uint8_t queue[262144];
 } picket_channel_memory;
-_Static_assert(sizeof(picket_channel_memory) == 334184, "expected the size in Go");
+_Static_assert(sizeof(picket_channel_memory) == 334192, "expected the size in Go");
 
 typedef struct {
     picket_session_state state;
     picket_channel_memory channels[8192];
 } picket_session_memory;
-_Static_assert(sizeof(picket_session_memory) == 2737635552, "expected the size in Go");
+_Static_assert(sizeof(picket_session_memory) == 2737701088, "expected the size in Go");
 
 #endif

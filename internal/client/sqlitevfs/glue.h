@@ -13,6 +13,7 @@
 #include "default_methods.h"
 #include "open.h"
 #include "pager.h"
+#include "run_ahead.h"
 #include "trace_hook.h"
 
 #pragma GCC visibility push(hidden)
@@ -127,6 +128,7 @@ typedef struct picket_file {
     void *queue;                     // See queue.c.
     int queue_capacity;
     picket_write_filter written;
+    picket_run_ahead run_ahead;
     picket_failed_transaction failed_transaction;
     picket_trace_hook attachment_hook;          // See late_attachment.c.
     picket_trace_hook mode_hook;                // See locking_mode.c.
@@ -265,6 +267,10 @@ bool picket_has_second_statement(picket_file *file, int max_count);
 int picket_convert_failure(picket_file *file, int operation, int code);
 int picket_call_file(picket_file *file, picket_call *call);
 void picket_reset_virtual_tables(picket_file *file);
+
+// run_ahead.c
+void picket_run_ahead_of_miss(picket_file *file, int64_t offset);
+void picket_run_ahead_of_lock(picket_file *file);
 
 // cache.c
 picket_block_status picket_read_block(const picket_cache_index *cache, uint64_t key_namespace,

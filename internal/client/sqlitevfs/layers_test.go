@@ -19,7 +19,7 @@ var layers = [][]string{
 	// What SQLite does not tell a VFS.
 	{"file_index", "pager", "attached", "statement_kind", "trace_hook", "failed_transaction", "nested_failure", "retained_lock", "locking_mode", "serialize"},
 	// Transactions, and the cases that need no call to the engine.
-	{"queue", "cache", "wal_index", "attachment", "lock_table", "commit", "local_guard", "late_attachment", "counters", "locks", "wal_locks"},
+	{"queue", "run_ahead", "cache", "wal_index", "attachment", "lock_table", "commit", "local_guard", "late_attachment", "counters", "locks", "wal_locks"},
 	// SQLite's files and the VFS.
 	{"pragma", "superjournal", "journal", "database", "wal", "pathname", "open", "literal_uri", "vfs"},
 }

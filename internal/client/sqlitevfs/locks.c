@@ -22,6 +22,7 @@ int picket_start_transaction(picket_file *file) {
     if (file->channel != NULL) {
         picket_mark_transaction(file->channel, file->wal != NULL);
     }
+    picket_run_ahead_of_lock(file);
     picket_update_lock_passing(file, false);
     picket_database_record *record = file->record;
     uint32_t failed_count = record != NULL ? LOAD(record->failed_count) : 0;
