@@ -209,7 +209,7 @@ func (n *Node) openShards(layout placement.Layout) (err error) {
 	shardOptions := n.options.ShardOptions
 	shardOptions.Layout, shardOptions.SegmentSize, shardOptions.ErasureInterval = layout, n.options.SegmentSize, n.options.ErasureInterval
 	shardOptions.Logger, shardOptions.OnFatalError = n.options.Logger, n.options.OnFatalError
-	shardOptions.GetCommitLogSize = n.locks.GetLiveSize
+	shardOptions.GetCommitLogSize, shardOptions.RecordFileSystem = n.locks.GetLiveSize, n.options.FileSystem
 	if n.shards, err = shardstore.New(n.disk.GuardWrites(), shardDirectory, shardOptions); err != nil {
 		return fmt.Errorf("open the shard store: %w", err)
 	}

@@ -35,6 +35,8 @@ const (
 
 // settings are the parameters of a cluster.
 type settings struct {
+	// ScrubPause is that of repair.Options, or 0 for the simulation's default.
+	ScrubPause time.Duration
 	// HasReaders gives each client of the random workload a reader of each database.
 	HasReaders           bool
 	NodeCount, RackCount int
@@ -75,7 +77,9 @@ type settings struct {
 
 // cluster is the processes of one simulation and the model of its databases.
 type cluster struct {
-	t *testing.T
+	// defersVerification makes the nodes start like ones with far more data than a start verifies.
+	defersVerification atomic.Bool
+	t                  *testing.T
 	// ctx ends at the first failure.
 	ctx    context.Context
 	cancel context.CancelFunc

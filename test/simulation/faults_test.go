@@ -92,6 +92,7 @@ type injector struct {
 // uses a random subset of the kinds of fault, so that some runs repeat a few kinds often.
 func injectFaults(ctx context.Context, w *workload, random generator) {
 	in := &injector{cluster: w.cluster, workload: w, faultContext: ctx, random: random, nodeCount: w.cluster.NodeCount}
+	w.cluster.defersVerification.Store(true)
 	faults := listFaults()
 	random.Shuffle(len(faults), reflect.Swapper(faults))
 	faults = faults[:3+random.drawSkewed(len(faults)-2, 1)]

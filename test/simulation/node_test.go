@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,10 +91,14 @@ func (h *nodeHost) startProcess() {
 		ID: h.id, Address: h.name, Zone: h.zone, Weight: h.weight, Rack: h.rack, HostLabel: h.hostLabel, FileSystem: h.disk, Monitors: h.cluster.monitors.endpoints,
 		Seed: h.random.Uint64(), SegmentSize: h.cluster.SegmentSize, Logger: newLogger(h.name),
 		AntiEntropyInterval: h.cluster.AntiEntropyInterval, ErasureInterval: h.cluster.AntiEntropyInterval / 6,
-		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: 15 * time.Second},
+		ShardOptions: shardstore.Options{MemoryBudget: h.cluster.ShardMemoryBudget, FoldMode: h.cluster.FoldMode, BulkBlockCount: 4, PageBlockCount: 3}, RepairOptions: repair.Options{Interval: h.cluster.RepairInterval, ScrubPause: cmp.Or(h.cluster.ScrubPause, 15*time.Second)},
 	}
 	options.WatermarkMemory, options.RepairOptions.RepairRate, options.RepairOptions.MinRebuildSize = h.memory, h.cluster.RepairRate, h.cluster.MinRebuildSize
 	options.ShardOptions.Seed, options.RepairOptions.InspectedBlockCount = options.Seed, 1
+	// The shards are small, so by default a start verifies all of them. A disk that has lost data keeps that default.
+	if h.cluster.defersVerification.Load() && h.damageTime.IsZero() {
+		options.ShardOptions.LastWriteCheckSize = 1
+	}
 	options.MachineGeneration = &h.generation
 	if labels := h.changedLabels; labels != nil {
 		options.Zone, options.Rack, options.HostLabel = labels.zone, labels.rack, labels.host

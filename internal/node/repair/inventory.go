@@ -24,19 +24,26 @@ type listing struct {
 	mapVersion uint64
 	shards     []wire.ShardState
 	hints      []wire.HintRange
-	// isInspected and isDamaged are from the peer's whole answer, for all groups.
-	isInspected bool
-	isDamaged   map[shardstore.Key]bool
+	// isInspected, isDamaged and isUnverified are from the peer's whole answer, for all groups.
+	isInspected             bool
+	isDamaged, isUnverified map[shardstore.Key]bool
 }
 
 // newListing omits the shards and hints of list.
 func newListing(node *placement.Node, list *wire.ShardList) listing {
-	result := listing{node: node, isInspected: list.IsInspected, isDamaged: make(map[shardstore.Key]bool, len(list.DamagedShards))}
-	for _, state := range list.DamagedShards {
-		result.isDamaged[shardstore.GetKey(&state)] = true
-	}
-	return result
+	return listing{node: node, isInspected: list.IsInspected, isDamaged: collectKeys(list.DamagedShards), isUnverified: collectKeys(list.UnverifiedShards)}
 }
+
+func collectKeys(states []wire.ShardState) map[shardstore.Key]bool {
+	keys := make(map[shardstore.Key]bool, len(states))
+	for _, state := range states {
+		keys[shardstore.GetKey(&state)] = true
+	}
+	return keys
+}
+
+// isVerified reports whether another copy of the shard may be deleted on the strength of this one.
+func (l *listing) isVerified(key shardstore.Key) bool { return l.isIntact(key) && !l.isUnverified[key] }
 
 func (l *listing) isIntact(key shardstore.Key) bool {
 	return l.isInspected && !l.isDamaged[key]

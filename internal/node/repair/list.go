@@ -13,13 +13,18 @@ func (r *Repairer) ListShards(groups []placement.GroupIndex) *wire.ShardList {
 	list := &wire.ShardList{IsInspected: r.isInspected.Load() && r.options.Hints.IsLoaded(), Shards: r.store.ListShards(groups)}
 	// These are read first, because a shard leaves them only once its damage is listed.
 	for _, remaining := range r.store.ListUnverifiedRanges() {
-		if remaining.HasVersion && slices.Contains(groups, r.options.Layout.GetShardGroup(remaining.Name, remaining.Shard)) {
+		if remaining.IsRequired && remaining.HasVersion && slices.Contains(groups, r.options.Layout.GetShardGroup(remaining.Name, remaining.Shard)) {
 			state, _ := r.store.GetState(remaining.Key)
 			list.DamagedShards = append(list.DamagedShards, state)
 		}
 	}
 	for _, group := range groups {
 		list.Hints = append(list.Hints, r.options.Hints.ListRanges(group)...)
+		for _, key := range r.store.ListUnverifiedShards(group) {
+			if state, _ := r.store.GetState(key); state.AppliedLSN > 0 {
+				list.UnverifiedShards = append(list.UnverifiedShards, state)
+			}
+		}
 		for _, key := range r.store.ListDamagedShards(group) {
 			state, _ := r.store.GetState(key)
 			if list.DamagedShards = append(list.DamagedShards, state); r.getCondition(key) == wire.ShardUnpatchable {

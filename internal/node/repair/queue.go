@@ -46,11 +46,13 @@ type source struct {
 	version uint64
 	// isIntact says that the peer has inspected the replica, and knows of no damage.
 	isIntact bool
+	// isVerified says that it has also read all blocks since its start.
+	isVerified bool
 }
 
-// getIntactVersion returns the highest version that a peer has listed as intact.
+// getIntactVersion returns the highest version that a peer has listed as intact and verified.
 func (t *task) getIntactVersion() uint64 {
-	if index := slices.IndexFunc(t.sources, func(s source) bool { return s.isIntact }); index >= 0 {
+	if index := slices.IndexFunc(t.sources, func(s source) bool { return s.isVerified }); index >= 0 {
 		return t.sources[index].version
 	}
 	return 0

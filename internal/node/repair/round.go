@@ -36,6 +36,7 @@ func (r *Repairer) runRound(ctx context.Context, skipsConvergedGroups bool) (int
 		r.dropObsoleteHints(clusterMap, inventory)
 		r.noteObsoleteCandidates(inventory, own)
 		if isHolder(inventory.group, r.options.NodeID) {
+			r.requestAwaitedVerifications(inventory)
 			held, differences = append(held, inventory), append(differences, r.planRepairs(clusterMap, inventory, own))
 		} else {
 			own = r.dropReplacedShards(inventory, own)
@@ -109,7 +110,7 @@ func (r *Repairer) compareShards(inventory *groupInventory, own []wire.ShardStat
 			if t := tasks[key]; t != nil {
 				t.version, t.epoch = max(t.version, state.AppliedLSN), max(t.epoch, state.Epoch)
 				t.maxWrittenLSN = max(t.maxWrittenLSN, state.MaxWrittenLSN)
-				t.sources, t.blockCount = append(t.sources, source{answer.node, state.AppliedLSN, answer.isIntact(key)}), max(t.blockCount, state.BlockCount)
+				t.sources, t.blockCount = append(t.sources, source{answer.node, state.AppliedLSN, answer.isIntact(key), answer.isVerified(key)}), max(t.blockCount, state.BlockCount)
 			}
 		}
 	}
@@ -157,7 +158,7 @@ func (r *Repairer) isDamaged(key shardstore.Key) bool {
 	return isFound || r.isUnreadable(key)
 }
 
-// dropHandedOverShards deletes each shard of which all three replicas have an intact copy at the same or a higher version.
+// dropHandedOverShards deletes each shard of which all three replicas have a verified copy at the same or a higher version.
 func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placement.Map, inventory *groupInventory, own []wire.ShardState) {
 	var replicaVersions [placement.ReplicaCount]map[shardstore.Key]uint64
 	var replicas []*listing
@@ -179,7 +180,7 @@ func (r *Repairer) dropHandedOverShards(ctx context.Context, clusterMap *placeme
 		}
 		key := shardstore.GetKey(&state)
 		// A pin does not move with its shard.
-		if r.store.IsPinned(key) || slices.ContainsFunc(replicas, func(replica *listing) bool { return !replica.isIntact(key) }) {
+		if r.store.IsPinned(key) || slices.ContainsFunc(replicas, func(replica *listing) bool { return !replica.isVerified(key) }) {
 			continue
 		}
 		versions := []uint64{replicaVersions[0][key], replicaVersions[1][key], replicaVersions[2][key]}

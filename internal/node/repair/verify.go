@@ -13,7 +13,7 @@ import (
 // maxVerifierCount saturates a disk of several GB/s. A verifier waits for the disk about half of its time.
 const maxVerifierCount = 16
 
-// runVerification reads the unverified blocks until ctx ends. The cluster is not healthy while a holder has any.
+// runVerification reads the unverified blocks that cannot wait for the scrubber, until ctx ends.
 func (r *Repairer) runVerification(ctx context.Context) {
 	for ctx.Err() == nil {
 		ranges := r.store.ListUnverifiedRanges()
@@ -50,14 +50,28 @@ func (r *Repairer) verifyRange(ctx context.Context, remaining shardstore.Unverif
 	return err
 }
 
-// measureUnverifiedBytes covers the groups of which the node is a holder. A verified shard that awaits its repair counts as one block.
+// measureUnverifiedBytes covers the required verifications in the groups of which the node is a holder. The cluster is not healthy until they end.
+// A verified shard that awaits its repair counts as one block.
 func (r *Repairer) measureUnverifiedBytes() (size uint64) {
 	clusterMap := r.options.GetMap()
 	for _, remaining := range r.store.ListUnverifiedRanges() {
 		group := r.options.Layout.GetShardGroup(remaining.Name, remaining.Shard)
-		if remaining.HasVersion && (clusterMap == nil || isHolder(clusterMap.Groups[group], r.options.NodeID)) {
+		if remaining.IsRequired && remaining.HasVersion && (clusterMap == nil || isHolder(clusterMap.Groups[group], r.options.NodeID)) {
 			size += uint64(max(remaining.BlockCount, 1)) * placement.BlockSize
 		}
 	}
 	return size
+}
+
+// requestAwaitedVerifications verifies the holder's shards of which a peer waits to delete its copy:
+// one that has handed the shard over, or one whose damaged copy is ahead of this one.
+func (r *Repairer) requestAwaitedVerifications(inventory *groupInventory) {
+	for _, answer := range inventory.listings {
+		hasHandedOver := !isHolder(inventory.group, answer.node.ID) && !inventory.group.IsDemoted(answer.node.ID)
+		for _, state := range answer.shards {
+			if key := shardstore.GetKey(&state); hasHandedOver || answer.isDamaged[key] && r.isBehind(&task{key: key, version: state.AppliedLSN}) {
+				r.store.RequestVerification(key)
+			}
+		}
+	}
 }

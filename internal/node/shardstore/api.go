@@ -54,6 +54,8 @@ type RepairInterface interface {
 	InspectFile(Key) (wasTruncated bool, err error)
 	VerifyBlocks(key Key, firstBlock uint64) (nextBlock uint64, blockCount int, err error)
 	ListUnverifiedRanges() []UnverifiedRange
+	ListUnverifiedShards(placement.GroupIndex) []Key
+	RequestVerification(Key)
 	GetVerificationSignal() <-chan struct{}
 	ListDamagedShards(placement.GroupIndex) []Key
 	FindDamage(key Key, firstBlock uint64) (block uint64, isFound bool)

@@ -5,6 +5,8 @@ const (
 	largeDiskDivisor = 768
 	smallDiskDivisor = 32
 	baseMemoryBudget = 256 << 20
+	// maxDefaultMemoryBudget bounds the replay of a restart; see journal/restart-time.md.
+	maxDefaultMemoryBudget = 12 << 30
 	// memoryDivisor is the least ratio of a node's memory to its default budget.
 	memoryDivisor = 4
 )
@@ -25,5 +27,5 @@ func computeMemoryBudget(diskCapacity, memorySize int64) int64 {
 	if memorySize == 0 {
 		memorySize = memoryDivisor * baseMemoryBudget
 	}
-	return min(max(diskCapacity/largeDiskDivisor, baseMemoryBudget), diskCapacity/smallDiskDivisor, memorySize/memoryDivisor)
+	return min(max(diskCapacity/largeDiskDivisor, baseMemoryBudget), diskCapacity/smallDiskDivisor, memorySize/memoryDivisor, maxDefaultMemoryBudget)
 }

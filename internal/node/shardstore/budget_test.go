@@ -8,7 +8,8 @@ import (
 
 func TestDefaultBudgetFollowsDiskAndMemory(t *testing.T) {
 	for _, test := range []struct{ diskCapacity, memorySize, expected int64 }{
-		{24 << 40, 128 << 30, 32 << 30},
+		{6 << 40, 128 << 30, 8 << 30},
+		{24 << 40, 128 << 30, 12 << 30},
 		{24 << 40, 8 << 30, 2 << 30},
 		{24 << 40, 0, 256 << 20},
 		{100 << 30, 128 << 30, 256 << 20},

@@ -42,9 +42,13 @@ func (s *Store) markDamage(shard *shard, index slot) {
 	if len(shard.damage) == 0 {
 		s.options.Logger.Error("shard replica has a lost block", "database", shard.key.Name, "block", shard.getBlockIndex(index))
 		channels.Notify(s.repairSignal)
+		s.noteSuspectShard()
 	}
 	shard.damage = slices.Insert(shard.damage, damageIndex, span{index, index + 1})
 }
+
+// isDamagedLocked needs Store.mutex.
+func (h *shard) isDamagedLocked() bool { return len(h.damage) > 0 || h.unreadableSince.Load() != nil }
 
 // ListDamagedShards returns the shards of group that await a patch or have an unreadable file.
 func (s *Store) ListDamagedShards(group placement.GroupIndex) []Key {
@@ -52,7 +56,7 @@ func (s *Store) ListDamagedShards(group placement.GroupIndex) []Key {
 	defer s.mutex.Unlock()
 	var keys []Key
 	for key, shard := range s.groups[group] {
-		if len(shard.damage) > 0 || shard.unreadableSince.Load() != nil {
+		if shard.isDamagedLocked() {
 			keys = append(keys, key)
 		}
 	}
@@ -150,6 +154,7 @@ func (s *Store) applyPatch(shard *shard, first slot, page *wire.ChangePage) erro
 	defer s.mutex.Unlock()
 	if damageIndex, isFound := findDamage(shard, first); isFound && shard.damage[damageIndex] == damaged {
 		shard.damage = slices.Delete(shard.damage, damageIndex, damageIndex+1)
+		s.requestRecordSave()
 	}
 	return nil
 }

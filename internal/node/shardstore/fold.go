@@ -206,6 +206,7 @@ func (s *Store) writeRuns(shard *shard, state *header, runs []*run, end slot, pl
 	if err := s.noteTruncation(shard, file, min(state.getOwnExtent(), end)); err != nil {
 		return err
 	}
+	s.saveSuspectShards() // The write can extend a truncated file.
 	buffer := s.borrowWindow(shard, file, state.MaxWrittenLSN, deltas)
 	defer s.returnWindow(buffer)
 	if err := s.executePlan(buffer, state, end, plan, pace); err != nil {
@@ -381,7 +382,7 @@ func (s *Store) writeWindow(w *window, pace *pacer) error {
 
 // checkFlush reports a failed flush as fatal: the kernel may have dropped the dirty pages.
 func (s *Store) checkFlush(err error) error {
-	if err != nil {
+	if s.noteFileWrite(); err != nil {
 		err = fmt.Errorf("flush in %q: %w", s.fileDirectory, err)
 		s.options.OnFatalError(err)
 	}

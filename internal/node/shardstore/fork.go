@@ -46,6 +46,7 @@ type fork struct {
 	damage      []span
 	// isUnverified says that the source may have more damage.
 	isUnverified bool
+	urgency      urgency
 }
 
 var errAlreadyApplied = errors.New("the part is already applied")
@@ -181,7 +182,7 @@ func (f *fork) captureSource(source *shard) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	_, f.isUnverified = s.unverified[source]
-	f.damage = slices.Clone(source.damage)
+	f.damage, f.urgency = slices.Clone(source.damage), s.urgencies[source]
 	return nil
 }
 
@@ -250,10 +251,12 @@ func (f *fork) installFiles(shard *shard) error {
 	shard.extent = shard.countSlots(f.blockCount)
 	shard.mutex.Unlock()
 	if shard.stream = f.getStream(); f.isUnverified {
-		s.markUnverified(shard, next.FileExtent)
+		s.markUnverified(shard, next.FileExtent, f.urgency)
 	}
 	s.mutex.Lock()
-	shard.damage = f.damage
+	if shard.damage = f.damage; len(f.damage) > 0 {
+		s.noteSuspectShard()
+	}
 	s.mutex.Unlock()
 	return s.removeOwnFile(f.key, &previous)
 }

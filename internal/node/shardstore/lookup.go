@@ -86,6 +86,7 @@ func (s *Store) forgetShard(key Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.shardChangeCount.Add(1)
+	s.forgetUnverifiedRangeLocked(s.shardIndex[key])
 	s.shardIndexMutex.Lock()
 	delete(s.shardIndex, key)
 	s.shardIndexMutex.Unlock()

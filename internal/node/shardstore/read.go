@@ -31,6 +31,11 @@ func (s *Store) readSnapshot(shard *shard, blocks span, mode readMode, read func
 	shard.mutex.RLock()
 	err := s.readSnapshotLocked(shard, blocks, mode, read)
 	shard.mutex.RUnlock()
+	return s.handleReadError(shard, err)
+}
+
+// handleReadError resets the shard if err, which may be nil, reports an invalid file. The caller holds no lock.
+func (s *Store) handleReadError(shard *shard, err error) error {
 	if errors.Is(err, errInvalidFile) {
 		return errors.Join(fmt.Errorf("%w: read %v: %w", wire.StatusCorrupt, shard.key, err), s.modifyShard(shard.key, s.resetIfInvalid))
 	}

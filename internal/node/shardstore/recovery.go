@@ -55,6 +55,7 @@ func (s *Store) discardReplayedState() {
 	clear(s.shardIndex)
 	s.shardIndexMutex.Unlock()
 	clear(s.unverified)
+	clear(s.urgencies)
 }
 
 // reloadParts reads the live parts that the replay had coalesced with folded ones. They precede all runs.
@@ -91,16 +92,21 @@ func (s *Store) restoreParts(shard *shard) error {
 // restoreAllParts returns the result of restoreParts for each of shards.
 func (s *Store) restoreAllParts(shards []*shard) []error {
 	results := make([]error, len(shards))
+	visitInParallel(len(shards), func(index int) { results[index] = s.restoreParts(shards[index]) })
+	return results
+}
+
+// visitInParallel calls visit for each index below count, on replayWorkerCount goroutines.
+func visitInParallel(count int, visit func(index int)) {
 	var workers sync.WaitGroup
 	for firstIndex := range replayWorkerCount {
 		workers.Go(func() {
-			for index := firstIndex; index < len(shards); index += replayWorkerCount {
-				results[index] = s.restoreParts(shards[index])
+			for index := firstIndex; index < count; index += replayWorkerCount {
+				visit(index)
 			}
 		})
 	}
 	workers.Wait()
-	return results
 }
 
 // reconcileShards lowers the version of each shard that lacks a run or a file,
@@ -126,7 +132,6 @@ func (s *Store) reconcileShards() error {
 			}
 			continue
 		}
-		s.markUnverified(shard, state.FileExtent)
 		if cause := restoreErrors[index]; cause != nil && !errors.Is(cause, wal.ErrCorrupt) {
 			return fmt.Errorf("reload the unfolded parts of %v: %w", shard.key, cause)
 		} else if cause != nil {
@@ -136,6 +141,7 @@ func (s *Store) reconcileShards() error {
 			}
 		}
 	}
+	s.classifyShards(shards)
 	for fileIndex, name := range fileNames {
 		if !isReferenced[fileIndex] {
 			s.reportUnremovedFile(s.removeFile(name))
@@ -162,7 +168,7 @@ func markReferencedFiles(shard *shard, fileNames []string, isReferenced []bool) 
 // resetIfInvalid resets the shard if its file is still invalid. The caller holds fileLock and writeLock.
 func (s *Store) resetIfInvalid(shard *shard) error {
 	shard.mutex.RLock()
-	err := s.identifyFiles(shard)
+	err := s.identifyFiles(shard, true)
 	if shard.mutex.RUnlock(); errors.Is(err, errInvalidFile) {
 		return s.resetShard(shard, err)
 	}

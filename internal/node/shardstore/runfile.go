@@ -138,18 +138,43 @@ type runFile struct {
 	index *runFileIndex
 }
 
-// openRunFile reads the file's index unless the shard has it in memory.
-func (s *Store) openRunFile(shard *shard, level int, reference runReference, flags disk.OpenFlags) (runFile, error) {
-	file, err := s.openExistingFile(s.getPath(reference.getFileName(shard.key)), flags)
+// openCompleteRunFile fails if the file is shorter than reference.
+func (s *Store) openCompleteRunFile(key Key, reference runReference, flags disk.OpenFlags) (*shardFile, error) {
+	file, err := s.openExistingFile(s.getPath(reference.getFileName(key)), flags)
 	if err != nil {
-		return runFile{}, err
+		return nil, err
 	}
 	size, err := file.GetSize()
 	if err == nil && size < reference.Size {
 		err = fmt.Errorf("%w: %s has %d bytes, expected at least %d", errInvalidFile, file.path, size, reference.Size)
 	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// checkRunFileSizes needs the shard's mutex.
+func (s *Store) checkRunFileSizes(shard *shard) error {
+	for _, reference := range shard.header.RunFiles {
+		if reference.ID != 0 {
+			file, err := s.openCompleteRunFile(shard.key, reference, disk.OpenRandom)
+			if file.closeFile(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// openRunFile reads the file's index unless the shard has it in memory.
+func (s *Store) openRunFile(shard *shard, level int, reference runReference, flags disk.OpenFlags) (runFile, error) {
+	file, err := s.openCompleteRunFile(shard.key, reference, flags)
+	if err != nil {
+		return runFile{}, err
+	}
 	index := shard.findRunFileIndex(level, reference)
-	if err == nil && index == nil {
+	if index == nil {
 		index, err = readRunFileIndex(file, reference)
 		shard.runIndexes[level].Store(index)
 	}

@@ -142,6 +142,7 @@ func (s *Store) freeWindows(name string, windows *big.Int) error {
 	if windows.Sign() == 0 {
 		return nil
 	}
+	s.noteFileWrite()
 	file, err := s.fileSystem.OpenFile(s.getPath(name), 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // Its last user has removed it meanwhile.

@@ -74,6 +74,10 @@ type Options struct {
 	FoldConcurrency int
 	// SavedBlockCount limits the old blocks that pins keep. The default is half of the disk.
 	SavedBlockCount int
+	// LastWriteCheckSize bounds the bytes of the most recently written shards whose verification a start requires. The default is 128 MiB.
+	LastWriteCheckSize int64
+	// RecordFileSystem holds the restart record, which is no data of a history. The default is the store's file system.
+	RecordFileSystem disk.FileSystem
 }
 
 // Store is safe for concurrent use. Its methods block, and its errors wrap wire statuses.
@@ -94,6 +98,7 @@ type Store struct {
 	pins             pinTable
 	references       *fileReferences
 	droppedFences    droppedFences
+	record           recordFile
 
 	// shardChangeCount counts the additions to groups and the removals.
 	shardChangeCount atomic.Uint64
@@ -138,6 +143,8 @@ type Store struct {
 	shardIndexMutex sync.RWMutex
 	// unverified has the slots of each shard that VerifyBlocks has yet to read; see verification.go.
 	unverified map[*shard]span
+	// urgencies has those of them that are not deferred.
+	urgencies map[*shard]urgency
 	// shadowedFamilies has the families that await a pass; see shadowed.go.
 	shadowedFamilies map[Key]bool
 	// memoryFreed, if it is not nil, is closed when a writer may find memory.
@@ -173,6 +180,7 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		return nil, fmt.Errorf("get the disk size of shard store %q: %w", directory, err)
 	}
 	options.setDefaults(capacity)
+	options.RecordFileSystem = cmp.Or(options.RecordFileSystem, fileSystem)
 	s := &Store{
 		pins:               pinTable{reclaimLock: make(ioLock, 1)},
 		options:            options,
@@ -185,6 +193,8 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 		repairSignal:       make(chan struct{}, 1),
 		verificationSignal: make(chan struct{}, 1),
 		unverified:         make(map[*shard]span),
+		urgencies:          make(map[*shard]urgency),
+		record:             recordFile{path: directory + "-restart", saveLock: make(ioLock, 1), saveSignal: make(chan struct{}, 1)},
 		urgentSignal:       make(chan struct{}, 1),
 		trimSignal:         make(chan struct{}, 1),
 		descriptors:        descriptorCache{shards: make([]*shard, options.OpenFileCount)},
@@ -216,6 +226,7 @@ func (s *Store) Recover(ctx context.Context) error {
 	s.tasks.Go(func() { s.runFolds(ctx) })
 	s.tasks.Go(func() { s.runUrgentFolds(ctx) })
 	s.tasks.Go(func() { s.runTrims(ctx) })
+	s.tasks.Go(func() { s.runRecordSaves(ctx) })
 	s.tasks.Go(func() { s.runShadowErasures(ctx) })
 	return nil
 }
@@ -234,6 +245,7 @@ func (o *Options) setDefaults(diskCapacity uint64) {
 	o.OpenFileCount = cmp.Or(o.OpenFileCount, getDefaultOpenFileCount())
 	o.FoldConcurrency = max(o.FoldConcurrency, minFoldConcurrency)
 	o.SavedBlockCount = cmp.Or(o.SavedBlockCount, int(diskCapacity/undoCapacityDivisor/blockSize))
+	o.LastWriteCheckSize = cmp.Or(o.LastWriteCheckSize, defaultLastWriteCheckSize)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnFatalError == nil {
 		o.OnFatalError = func(error) {}
@@ -249,6 +261,7 @@ func (s *Store) Close() error {
 	s.tasks.Wait()
 	s.descriptors.closeFiles()
 	s.dropAllPins()
+	defer s.saveRecord(true) // The log's compaction writes shard files too.
 	return s.log.Close()
 }
 
@@ -266,6 +279,7 @@ func (s *Store) GetCounters() []wire.Counter {
 		wire.Counter{Name: "shard_file_written_bytes", Value: s.counters.fileWrittenBytes.Load()},
 		wire.Counter{Name: "shard_run_written_bytes", Value: s.counters.runWrittenBytes.Load()},
 		wire.Counter{Name: "shard_unfolded_bytes", Value: uint64(s.pendingSize.Load())},
+		wire.Counter{Name: "shard_unverified_replicas", Value: uint64(s.countUnverifiedShards())},
 		wire.Counter{Name: "shard_lost_blocks", Value: s.counters.lostBlocks.Load()},
 		wire.Counter{Name: "shard_lowered_versions", Value: s.counters.loweredVersions.Load()},
 	)

@@ -11,7 +11,7 @@ func (s *Store) noteTruncation(shard *shard, file *shardFile, extent slot) error
 		return s.reportOpenError(shard, err)
 	}
 	if extent > 0 && size < getFileSize(extent) && !shard.wasTruncated.Swap(true) {
-		s.markUnverified(shard, maxBlockCount)
+		s.markUnverified(shard, maxBlockCount, urgencyRequired)
 	}
 	return nil
 }
@@ -23,10 +23,14 @@ func (s *Store) InspectFile(key Key) (wasTruncated bool, err error) {
 	if shard == nil {
 		return false, nil
 	}
-	err = s.readSnapshot(shard, span{}, readOnce, func(*window, span) error {
-		s.freeUnusedWindows(shard)
-		return s.identifyFiles(shard)
-	})
+	s.mutex.Lock()
+	isSuspect := s.urgencies[shard] == urgencyRequired
+	s.mutex.Unlock()
+	shard.mutex.RLock()
+	s.freeUnusedWindows(shard)
+	err = s.identifyFiles(shard, isSuspect)
+	shard.mutex.RUnlock()
+	err = s.handleReadError(shard, err)
 	if errors.Is(err, errInvalidFile) && shard.getHeader().FileExtent == 0 {
 		return false, nil
 	}

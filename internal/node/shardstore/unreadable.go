@@ -46,14 +46,22 @@ func (s *Store) reportOpenError(shard *shard, err error) error {
 	if shard.unreadableSince.CompareAndSwap(nil, new(time.Now())) {
 		s.options.Logger.Error("shard replica has an unreadable file", "database", shard.key.Name, "shard", shard.key.Shard, "error", err)
 		channels.Notify(s.repairSignal)
+		s.noteSuspectShard()
 	}
 	return fmt.Errorf("%w: %w", errUnreadableFile, err)
 }
 
 // identifyFiles opens every file of the shard, notes a short one, and on success clears unreadableSince. The caller holds mutex.
-func (s *Store) identifyFiles(shard *shard) error {
-	if shard.header.FileExtent > 0 {
-		file, err := s.openFile(shard, &shard.header, disk.OpenRandom)
+// Without readsIndexes it checks only the size of a run file, whose indexes grow with the shard.
+func (s *Store) identifyFiles(shard *shard, readsIndexes bool) error {
+	if expected := shard.header; expected.FileExtent > 0 {
+		if !readsIndexes && shard.unreadableSince.Load() == nil {
+			if err := s.checkRunFileSizes(shard); err != nil {
+				return s.reportOpenError(shard, err)
+			}
+			expected.RunFiles = manifest{}
+		}
+		file, err := s.openFile(shard, &expected, disk.OpenRandom)
 		if err != nil {
 			return err
 		}
@@ -76,7 +84,7 @@ func (s *Store) checkReadable(shard *shard) error {
 	}
 	shard.mutex.RLock()
 	defer shard.mutex.RUnlock()
-	return s.identifyFiles(shard)
+	return s.identifyFiles(shard, true)
 }
 
 // GetUnreadableTime returns since when a file of the shard has been unreadable, or the zero time. A successful InspectFile ends that state.

@@ -191,6 +191,7 @@ func (s *Store) getBulkBlockCount() int {
 
 // commitChange is commitHeader for a change that may make a fold due.
 func (s *Store) commitChange(shard *shard, next header, added *run) error {
+	s.saveSuspectShards()
 	hadRuns := s.pendingSize.Load() > 0
 	appendEntry := s.log.Append
 	if added == nil {

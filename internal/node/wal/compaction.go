@@ -13,6 +13,8 @@ import (
 const (
 	maxDeadSegmentCount = 4
 	maxDeadToLiveRatio  = 3
+	// maxLargeDeadSize limits the second term, unless the live bytes are more. Open reads the dead bytes too.
+	maxLargeDeadSize = 16 << 30
 )
 
 // maxFailedCompactionCount is the number of consecutive failures after which appends no longer wait for
@@ -93,7 +95,7 @@ func (l *Log) needsCompactionLocked() bool {
 // getMaxDeadBytesLocked returns the dead bytes above which compaction starts.
 func (l *Log) getMaxDeadBytesLocked() uint64 {
 	liveBytes := l.statistics.LiveBytes
-	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + maxDeadToLiveRatio*liveBytes
+	maxDeadBytes := maxDeadSegmentCount*l.segmentSize + min(maxDeadToLiveRatio*liveBytes, max(maxLargeDeadSize, liveBytes))
 	if l.IsDiskFull() || l.isSpaceLow {
 		maxDeadBytes = l.segmentSize/2 + liveBytes/16
 	}

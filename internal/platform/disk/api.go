@@ -3,6 +3,7 @@ package disk
 
 import (
 	"io"
+	"time"
 	"unsafe"
 )
 
@@ -51,6 +52,8 @@ type FileSystem interface {
 	CreateDirectory(path string) error
 	// ListDirectory returns the sorted names in path.
 	ListDirectory(path string) ([]string, error)
+	// GetChangeTime returns when the content or the metadata of a file last changed. No program can set that time.
+	GetChangeTime(path string) (time.Time, error)
 	// SyncDirectory makes the creations, renames and removals in path durable.
 	SyncDirectory(path string) error
 	// GetSpace returns the size and the free space of the disk in bytes.

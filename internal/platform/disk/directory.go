@@ -190,6 +190,15 @@ func (d *Directory) ListDirectory(path string) ([]string, error) {
 	return names, errors.Join(err, directory.Close())
 }
 
+// GetChangeTime implements FileSystem.
+func (d *Directory) GetChangeTime(path string) (time.Time, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(d.resolvePath(path), &status); err != nil {
+		return time.Time{}, &fs.PathError{Op: "stat", Path: d.resolvePath(path), Err: err}
+	}
+	return time.Unix(status.Ctim.Unix()), nil
+}
+
 // SyncDirectory implements FileSystem.
 func (d *Directory) SyncDirectory(path string) error {
 	return retryWithoutDescriptor(func() error { return durable.SyncDirectory(d.resolvePath(path)) })

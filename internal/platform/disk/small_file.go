@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 )
 
 // ReadFile returns up to maxSize bytes of a file.
@@ -19,7 +20,7 @@ func ReadFile(fileSystem FileSystem, path string, maxSize int64) ([]byte, error)
 	return content, nil
 }
 
-// ReplaceFile writes a file in the root of fileSystem, atomically and durably.
+// ReplaceFile writes a file atomically and durably.
 func ReplaceFile(fileSystem FileSystem, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.OpenFile(temporaryPath, OpenCreate)
@@ -36,5 +37,5 @@ func ReplaceFile(fileSystem FileSystem, path string, content []byte) error {
 	if err := fileSystem.RenameFile(temporaryPath, path); err != nil {
 		return err
 	}
-	return fileSystem.SyncDirectory(".")
+	return fileSystem.SyncDirectory(filepath.Dir(path))
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/pumice-fleetworks/picket/internal/protocol/codec"
 	"github.com/pumice-fleetworks/picket/internal/protocol/placement"
 )
@@ -180,22 +182,31 @@ func (*ListShards) GetType() Type { return 35 }
 // ShardList answers ListShards.
 type ShardList struct {
 	Shards []ShardState
-	// DamagedShards repeats those of Shards that are known to have lost blocks, or that have unverified blocks or an unreadable file.
+	// DamagedShards repeats those of Shards that are known to have lost blocks, to need a verification, or to have an unreadable file.
 	DamagedShards []ShardState
 	// IsInspected is false until the process has checked its shard files and read its hints.
 	IsInspected bool
 	Hints       []HintRange
 	// UnpatchableShards repeats those of Shards that have the condition ShardUnpatchable.
 	UnpatchableShards []ShardState
+	// UnverifiedShards repeats those of Shards with blocks that the process has not read yet. A peer of release 0.3.1 receives them as damaged.
+	UnverifiedShards []ShardState
 }
 
 // CodeFields implements codec.Value.
 func (s *ShardList) CodeFields(c *codec.Codec) {
 	codec.CodeValues(c, &s.Shards)
-	codec.CodeValues(c, &s.DamagedShards)
+	if c.HasVersion(version6) || c.IsDecoding() {
+		codec.CodeValues(c, &s.DamagedShards)
+	} else {
+		codec.CodeValues(c, new(slices.Concat(s.DamagedShards, s.UnverifiedShards)))
+	}
 	codec.CodeBool(c, &s.IsInspected)
 	codec.CodeValues(c, &s.Hints)
 	codec.CodeValues(c, &s.UnpatchableShards)
+	if c.HasVersion(version6) {
+		codec.CodeValues(c, &s.UnverifiedShards)
+	}
 }
 
 // GetType implements Message.

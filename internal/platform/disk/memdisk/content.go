@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
@@ -84,6 +85,7 @@ type inode struct {
 	// dirtyPages includes every index at which current and durable differ.
 	dirtyPages map[int64]bool
 	isLinked   bool
+	changeTime time.Time
 }
 
 func newInode() *inode {
@@ -141,7 +143,7 @@ func (c *copier) copyInode(source *inode) *inode {
 	if result := c.inodes[source]; result != nil {
 		return result
 	}
-	result := &inode{durable: source.durable.cloneContent(), dirtyPages: make(map[int64]bool)}
+	result := &inode{durable: source.durable.cloneContent(), changeTime: source.changeTime, dirtyPages: make(map[int64]bool)}
 	c.inodes[source] = result
 	switch c.mode {
 	case survivalUnsynced:

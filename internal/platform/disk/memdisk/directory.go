@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 )
@@ -68,7 +69,7 @@ func (f *FileSystem) OpenFile(filePath string, flags disk.OpenFlags) (disk.File,
 		}
 		if node == nil {
 			node = newInode()
-			node.isLinked = true
+			node.isLinked, node.changeTime = true, time.Now()
 			parent.addChange(change{addedName: path.Base(filePath), added: node})
 		}
 		opened.node = node
@@ -141,6 +142,19 @@ func (f *FileSystem) ListDirectory(directoryPath string) (names []string, err er
 		return nil
 	})
 	return names, err
+}
+
+// GetChangeTime implements disk.FileSystem. FlipBit does not change that time.
+func (f *FileSystem) GetChangeTime(filePath string) (changeTime time.Time, err error) {
+	err = f.runOperation(OperationGetSize, filePath, func() error {
+		_, node, _ := f.findFileLocked(filePath)
+		if node == nil {
+			return fs.ErrNotExist
+		}
+		changeTime = node.changeTime
+		return nil
+	})
+	return changeTime, err
 }
 
 // SyncDirectory implements disk.FileSystem.

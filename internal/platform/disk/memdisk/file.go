@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
@@ -25,6 +26,9 @@ func (f *file) runOperation(kind OperationKind, apply func(node *inode) error) e
 	return f.fileSystem.runOperation(kind, f.path, func() error {
 		if f.node == nil {
 			return fs.ErrClosed
+		}
+		if kind == OperationWrite || kind == OperationTruncate || kind == OperationAllocate {
+			f.node.changeTime = time.Now()
 		}
 		return apply(f.node)
 	})
