@@ -56,8 +56,8 @@ type recordFile struct {
 	saveSignal chan struct{}
 	// hasUnsavedShards is set when a shard becomes suspect, and isSaving from the reset of that until the end of the save.
 	hasUnsavedShards, isSaving atomic.Bool
-	// horizon is that of the latest save.
-	horizon atomic.Int64
+	// renewalTime is the Unix time in nanoseconds from which a write of a file requests a later horizon.
+	renewalTime atomic.Int64
 }
 
 func (s *Store) loadRecord() (record restartRecord) {
@@ -84,7 +84,8 @@ func (s *Store) noteSuspectShard() {
 
 // noteFileWrite keeps the horizon ahead of the store's own writes. A write that passes it only costs a verification after a crash.
 func (s *Store) noteFileWrite() {
-	if time.Now().Add(horizonLead/2).UnixNano() > s.record.horizon.Load() {
+	if now := time.Now().UnixNano(); now > s.record.renewalTime.Load() {
+		s.record.renewalTime.Store(now + int64(horizonLead/2))
 		s.requestRecordSave()
 	}
 }
@@ -129,7 +130,6 @@ func (s *Store) saveRecordLocked(isClosed bool) {
 	if !isClosed {
 		record.horizon += int64(horizonLead)
 	}
-	s.record.horizon.Store(record.horizon)
 	fileSystem := s.options.RecordFileSystem
 	err := disk.ReplaceFile(fileSystem, s.record.path, codec.EncodeFile(recordFormatVersion, &record))
 	if err == nil {
