@@ -131,6 +131,9 @@ func (c *change) buildMap() *placement.Map {
 // registerNode returns row as the heartbeat of an initialized node describes it.
 // An earlier copy of the node's configuration may lack a label, so the heartbeat can change a failure domain, but not leave it.
 func registerNode(row placement.Node, heartbeat *wire.Heartbeat) placement.Node {
+	if row.BootID != heartbeat.Report.BootID {
+		row.DiskSize = heartbeat.Report.DiskCapacity
+	}
 	row.IsUp, row.IsInitialized, row.BootID = true, true, heartbeat.Report.BootID
 	if row.Address != heartbeat.Address {
 		row.Address, row.Rack, row.HostLabel = heartbeat.Address, "", ""

@@ -26,19 +26,27 @@ const (
 //
 // With too few sources or too little space, a node whose disk is proven complete resumes as the voter that its previous process was.
 func (n *Node) catchUpGroup(clusterMap *placement.Map, row *placement.Group) error {
-	generation, knowsLeases, err := n.copySources(clusterMap, row, false)
-	if commitlog.IsBadCopy(err) {
-		// The members that did not answer first may have an intact copy, or show that it was never committed.
-		generation, knowsLeases, err = n.copySources(clusterMap, row, true)
-	}
+	generation, knowsLeases, err := n.copyIntactSources(clusterMap, row)
 	if err != nil {
 		return err
 	}
 	return n.finishCatchUp(clusterMap, row.Index, generation, knowsLeases)
 }
 
+// copyIntactSources is copySources, with all members if one has a bad copy.
+func (n *Node) copyIntactSources(clusterMap *placement.Map, row *placement.Group) (generation uint64, knowsLeases bool, err error) {
+	if generation, knowsLeases, err = n.copySources(clusterMap, row, false); commitlog.IsBadCopy(err) {
+		// The members that did not answer first may have an intact copy, or show that it was never committed.
+		return n.copySources(clusterMap, row, true)
+	}
+	return generation, knowsLeases, err
+}
+
 // finishCatchUp makes the node a voter, once it has all that the group has acknowledged before generation.
 func (n *Node) finishCatchUp(clusterMap *placement.Map, index placement.GroupIndex, generation uint64, knowsLeases bool) error {
+	if n.isTrial {
+		panic("node: a vote on the scratch store of a trial")
+	}
 	if err := n.disk.BeginIncarnation(n.clusterMap.Load(), generation); err != nil {
 		return err
 	}

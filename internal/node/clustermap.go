@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -65,7 +66,7 @@ func (n *Node) installFirstMap(reply *wire.MapUpdate) error {
 		return err
 	}
 	n.handleDiskRecords(reply.Disks)
-	if err := n.checkLegacyLosses(clusterMap); err != nil {
+	if err := cmp.Or(n.checkLegacyLosses(clusterMap), n.checkDiskSize(clusterMap.GetNode(n.options.ID))); err != nil {
 		return err
 	}
 	if err := n.openShards(clusterMap.Layout); err != nil {
@@ -75,6 +76,12 @@ func (n *Node) installFirstMap(reply *wire.MapUpdate) error {
 		n.disk.ExtendWatermark(self)
 	}
 	n.shards.SetMemorySize(n.getMemoryShare(clusterMap))
+	if n.isTrial {
+		n.disk.StartChecks(n.shards)
+		n.clusterMap.Store(clusterMap)
+		n.startTask(n.runTrial)
+		return nil
+	}
 	recovered := n.startShardRecovery()
 	n.disk.StartChecks(n.shards)
 	n.clusterMap.Store(clusterMap)

@@ -36,6 +36,7 @@ func (n *Node) runHeartbeats() {
 	for n.awaitDiskProgress(monitors) && n.handleMonitorUpdates(updates) {
 		if len(n.options.MonitorChanges) > 0 {
 			monitors, monitorIndex, silentIndex, followerTime = <-n.options.MonitorChanges, 0, -1, time.Time{}
+			n.monitors.Store(new(monitors))
 		}
 		request := &wire.Heartbeat{Report: n.GetReport(true), Address: n.options.Address, Rack: n.options.Rack}
 		request.HostLabel, request.MachineID = n.options.HostLabel, n.options.MachineID

@@ -22,8 +22,11 @@ func (n *Node) loadHints() {
 		Logger: n.options.Logger, OnFatalError: n.options.OnFatalError,
 	}
 	for {
-		err := n.hints.Load(hintDirectory, options)
-		if err != nil && !wire.IsDiskFullError(err) {
+		err := n.openPastBadSectors(func(discardsBadSectors bool) error {
+			options.DiscardsBadSectors = discardsBadSectors
+			return n.hints.Load(hintDirectory, options)
+		})
+		if err != nil && n.ctx.Err() == nil && !wire.IsDiskFullError(err) {
 			n.options.OnFatalError(err)
 		}
 		if !wire.IsDiskFullError(err) || clock.Sleep(n.ctx, hintLoadRetryDelay) != nil {

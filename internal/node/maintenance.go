@@ -41,7 +41,7 @@ func (n *Node) runMaintenance() {
 
 // startMaintenance starts the group's one maintenance goroutine if there is work for it.
 func (n *Node) startMaintenance(index placement.GroupIndex, requestsAntiEntropy bool) {
-	if !n.isRegistered.Load() {
+	if !n.isRegistered.Load() || n.isTrial {
 		return
 	}
 	g := &n.groups[index]

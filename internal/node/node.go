@@ -65,6 +65,8 @@ type Options struct {
 	AntiEntropyInterval time.Duration
 	// ErasureInterval is wal.Options.ErasureInterval for all logs.
 	ErasureInterval time.Duration
+	// ExpectedDiskSize, unless it is 0, replaces the registered size in bytes with which an empty disk is compared.
+	ExpectedDiskSize uint64
 	// MemorySize is that of the machine or the cgroup in bytes, or 0 if it is unknown.
 	MemorySize int64
 	// ShardOptions and RepairOptions hold sizes and rates. The node sets their other fields.
@@ -92,6 +94,10 @@ type Node struct {
 	recordRate     rateMeter
 	recovery       recoveryAttempt
 	shardWrites    shardWrites
+	// isTrial says that locks is a scratch store; see bad_sector.go.
+	isTrial bool
+	// monitors is the latest value of options.Monitors.
+	monitors atomic.Pointer[[]transport.Endpoint]
 	// stalls is options.FileSystem.
 	stalls *disk.StallDetector
 	// isCommitBatchOpen says that the commit poller is about to flush all entries that have been appended.
@@ -166,15 +172,12 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	options.Network = transport.BindHistory(options.Network, dataDisk)
-	locks, err := logstore.Open(options.FileSystem, "locks", logstore.Options{
-		Logger: options.Logger, OnFatalError: options.OnFatalError, SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval,
-		BeginWrite: dataDisk.BeginWrite,
-	})
+	locks, isTrial, err := openLocks(&options, dataDisk.BeginWrite)
 	if err != nil {
 		return nil, fmt.Errorf("open the lock store: %w", err)
 	}
 	n := &Node{
-		options: options, locks: locks, disk: dataDisk, stalls: stalls, startTime: time.Now(),
+		options: options, locks: locks, isTrial: isTrial, disk: dataDisk, stalls: stalls, startTime: time.Now(),
 		bootID:           bootID,
 		mapBackupRequest: make(chan struct{}, 1),
 		heartbeatRequest: heartbeatRequest,
@@ -190,6 +193,7 @@ func Start(options Options) (*Node, error) {
 	if options.MachineGeneration != nil {
 		n.machineGeneration = options.MachineGeneration.Load()
 	}
+	n.monitors.Store(&options.Monitors)
 	dataDisk.SetLockStore(locks)
 	if n.mapBackup, err = readMapBackup(options.FileSystem, dataDisk.Tracker); err != nil {
 		options.Logger.Warn("ignoring the backup of the cluster map", "error", err)

@@ -37,7 +37,14 @@ func (n *Node) prepareRegistration(self *placement.Node) error {
 }
 
 // checkRegistration refuses the requests that would change a shard or a hint before the disk stores history positions.
+// A trial takes no part in a recovery, because the next process has another lock store.
 func (n *Node) checkRegistration(request wire.Message) error {
+	switch request.(type) {
+	case *wire.SurveyDisk, *wire.MergeLogs, *wire.StoreRequirements:
+		if n.isTrial {
+			return errInTrial
+		}
+	}
 	if n.isRegistered.Load() {
 		return nil
 	}

@@ -37,7 +37,7 @@ func Run(ctx context.Context, configuration *config.Node, configPath string, run
 	}
 	for {
 		err := runProcess(ctx, configuration, configPath, machineGeneration, running, logger)
-		if !errors.Is(err, ErrHistoryChanged) {
+		if !errors.Is(err, ErrHistoryChanged) && !errors.Is(err, ErrTrialFinished) {
 			return err
 		}
 		logger.Warn("starting again", "reason", err)
@@ -81,7 +81,7 @@ func runProcess(
 		Zone: configuration.Zone, Weight: configuration.Weight,
 		HostLabel: configuration.HostLabel, MachineID: readMachineID(logger), MachineGeneration: machineGeneration, Version: release.GetVersion(),
 		FileSystem: directory, Network: network, Clock: clock.ReadBootTime, Seed: rand.Uint64(), Logger: logger,
-		MemorySize: sysmemory.ReadStatus().TotalSize,
+		ExpectedDiskSize: uint64(max(configuration.DiskSizeGiB, 0) * (1 << 30)), MemorySize: sysmemory.ReadStatus().TotalSize,
 		ShardOptions: shardstore.Options{
 			MemoryBudget: int64(configuration.WriteBufferMiB * (1 << 20)), ReadCacheSize: int64(configuration.ReadCacheMiB * (1 << 20)),
 			FoldConcurrency: runtime.GOMAXPROCS(0) / 2,

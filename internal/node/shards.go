@@ -39,7 +39,7 @@ func (n *Node) startShardRecovery() <-chan struct{} {
 // recoverShards waits for space on a full disk, because the node may already vote.
 func (n *Node) recoverShards() error {
 	for delay := time.Second; ; delay = min(2*delay, maxRecoveryRetryDelay) {
-		err := n.shards.Recover(n.ctx)
+		err := n.openPastBadSectors(func(discardsBadSectors bool) error { return n.shards.Recover(n.ctx, discardsBadSectors) })
 		if !wire.IsDiskFullError(err) {
 			return err
 		}

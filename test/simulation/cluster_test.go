@@ -65,6 +65,8 @@ type settings struct {
 	Zones, Racks string
 	// HasRelabeling adds the faults of listLabelFaults.
 	HasRelabeling bool
+	// HasBadSectors adds the fault of addBadLogSector.
+	HasBadSectors bool
 	// HasPurges adds databases that are often deleted, and then stay unused for about as long as their purge takes.
 	HasPurges bool
 	// HasDiskCaches gives each client a disk cache on a faulty disk.

@@ -102,6 +102,9 @@ func injectFaults(ctx context.Context, w *workload, random generator) {
 	} else if random.drawBool(0.3) {
 		faults = append(faults[:1], listReplicaFaults()...)
 	}
+	if in.HasBadSectors {
+		faults = append(faults, fault{"bad log sector", (*injector).addBadLogSector})
+	}
 	if in.HasRelabeling {
 		faults = append(faults, listLabelFaults()...)
 	}

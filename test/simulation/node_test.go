@@ -35,6 +35,8 @@ type nodeHost struct {
 	// hostLabel, zone and weight may be set while the node is stopped.
 	hostLabel, zone string
 	weight          uint32
+	// expectedDiskSize starts at 1, because the lower capacity that simulates a full disk is no missing mount.
+	expectedDiskSize uint64
 
 	mutex  sync.Mutex
 	random generator
@@ -50,7 +52,7 @@ type nodeHost struct {
 	node    *node.Node
 	// isRetired prevents any further start.
 	isRetired bool
-	// expectsRefusal makes node.ErrLostHistory no failure. refusalCount counts the processes that it has ended.
+	// expectsRefusal makes node.ErrLostHistory and node.ErrSmallDisk no failure. refusalCount counts the processes that it has ended.
 	expectsRefusal bool
 	refusalCount   int
 	// allowsReplacedExit makes node.ErrReplaced such a refusal.
@@ -65,7 +67,7 @@ type nodeHost struct {
 }
 
 func newNodeHost(c *cluster, id placement.NodeID, random generator) *nodeHost {
-	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random, diskVersion: 1}
+	h := &nodeHost{cluster: c, id: id, name: fmt.Sprintf("node-%d", id), rack: fmt.Sprintf("rack-%d", int(id)%c.RackCount), random: random, diskVersion: 1, expectedDiskSize: 1}
 	h.disk, h.memory = h.createDisk(), new(diskhistory.WatermarkMemory)
 	return h
 }
@@ -99,6 +101,7 @@ func (h *nodeHost) startProcess() {
 	if h.cluster.defersVerification.Load() && h.damageTime.IsZero() {
 		options.ShardOptions.LastWriteCheckSize = 1
 	}
+	options.ExpectedDiskSize = h.expectedDiskSize
 	options.MachineGeneration = &h.generation
 	if labels := h.changedLabels; labels != nil {
 		options.Zone, options.Rack, options.HostLabel = labels.zone, labels.rack, labels.host
@@ -142,7 +145,9 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 		return
 	}
 	joinsOtherHistory := errors.Is(err, node.ErrHistoryChanged) && !h.cluster.hasOneHistory.Load()
-	if !h.countRefusal(err) && !joinsOtherHistory && !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
+	if errors.Is(err, node.ErrTrialFinished) {
+		h.cluster.addCount("finished trials", 1)
+	} else if !h.countRefusal(err) && !joinsOtherHistory && !errors.Is(err, errFlushFailed) && (!wire.IsDiskFullError(err) || !h.mayLackFiles(diskVersion)) {
 		h.cluster.reportFailure("%s stopped: %v", h.name, err)
 	}
 	h.killProcess()
@@ -157,7 +162,8 @@ func (h *nodeHost) runNode(p *process, options node.Options, diskVersion uint64)
 func (h *nodeHost) countRefusal(err error) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	isExpected := h.expectsRefusal && errors.Is(err, node.ErrLostHistory) || h.allowsReplacedExit && errors.Is(err, node.ErrReplaced) ||
+	isExpected := h.expectsRefusal && (errors.Is(err, node.ErrLostHistory) || errors.Is(err, node.ErrSmallDisk)) ||
+		h.allowsReplacedExit && errors.Is(err, node.ErrReplaced) ||
 		h.generation.Load() > 0 && errors.Is(err, node.ErrResumed)
 	if !isExpected {
 		return false

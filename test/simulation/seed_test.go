@@ -97,6 +97,7 @@ func runOrdinarySeed(t *testing.T, seed uint64) (finished *cluster) {
 		ctx, stopFaults := context.WithCancel(c.ctx)
 		defer stopFaults()
 		c.HasReaders, c.clientOptions.Zone = seed%7 >= 5, clientZone
+		c.HasBadSectors = seed%19 >= 16
 		c.HasDiskCaches = seed%17 >= 9
 		// A node has one process at a time here, so its own checks must suffice.
 		if seed%11 >= 6 {

@@ -58,7 +58,7 @@ func (d *Disk) CheckPosition(position wire.DiskPosition) {
 		return
 	}
 	// An empty or damaged disk is no source anyway. Its first catch-up begins an incarnation, so the position is read second.
-	if d.GetState() != Voting && !d.hasStoredCatchUp() {
+	if d.GetState() != Voting && !d.HasStoredCatchUp() {
 		return
 	}
 	if actual := d.GetRecord().Position; actual.IsCommitLogBehind(reported) && !d.isOld.Swap(true) {

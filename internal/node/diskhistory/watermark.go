@@ -79,15 +79,15 @@ func (d *Disk) GetRegistration() placement.Registration {
 	return d.options.WatermarkMemory.getWatermark().Registration
 }
 
-// hasStoredCatchUp is false for an empty or damaged disk.
-func (d *Disk) hasStoredCatchUp() bool {
+// HasStoredCatchUp is false for an empty or damaged disk.
+func (d *Disk) HasStoredCatchUp() bool {
 	return slices.ContainsFunc(d.locks.ListGroups(), func(index placement.GroupIndex) bool { return d.locks.GetCatchUpGeneration(index) > 0 })
 }
 
 // checkDiskAgainstWatermarks recognizes a disk that lacks only writes which no heartbeat has reported.
 // An empty disk has none to lack, and may be that of a new cluster with the same configuration.
 func (d *Disk) checkDiskAgainstWatermarks() {
-	if !d.hasStoredCatchUp() {
+	if !d.HasStoredCatchUp() {
 		return
 	}
 	for _, watermark := range d.listWatermarks() {

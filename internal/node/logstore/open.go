@@ -23,6 +23,7 @@ func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store
 	s.encoders.New = func() any { return &encoder{} }
 	logOptions := wal.Options{
 		SegmentSize: options.SegmentSize, ErasureInterval: options.ErasureInterval, WaitsForCompaction: true, Logger: s.logger, OnFatalError: options.OnFatalError,
+		DiscardsBadSectors: options.DiscardsBadSectors,
 	}
 
 	var err error

@@ -35,6 +35,8 @@ type Options struct {
 	SegmentSize int64
 	// ErasureInterval is wal.Options.ErasureInterval.
 	ErasureInterval time.Duration
+	// DiscardsBadSectors is wal.Options.DiscardsBadSectors.
+	DiscardsBadSectors bool
 	// BeginWrite, if set, returns the history that must be durable no later than the next mutation, or nil. It must not block.
 	BeginWrite func() *placement.History
 }

@@ -70,7 +70,7 @@ func TestStoreRefusesRequestsUntilItIsRecovered(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, aborted.Recover(ctx), context.Canceled)
+	require.ErrorIs(t, aborted.Recover(ctx, false), context.Canceled)
 
 	require.Empty(t, aborted.ListGroups())
 	_, err = aborted.ReadBlocks(createPointRead(history))

@@ -16,12 +16,13 @@ import (
 
 // recoverShards replays the log and compares the result with the names of the files.
 // It opens no shard file, so its duration does not depend on the amount of data.
-func (s *Store) recoverShards(ctx context.Context) (err error) {
+func (s *Store) recoverShards(ctx context.Context, discardsBadSectors bool) (err error) {
 	if err := s.fileSystem.CreateDirectory(s.fileDirectory); err != nil {
 		return err
 	}
 	logOptions := wal.Options{
 		SegmentSize: s.options.SegmentSize, ErasureInterval: s.options.ErasureInterval, IsBulk: true, Logger: s.options.Logger, OnFatalError: s.options.OnFatalError,
+		DiscardsBadSectors: discardsBadSectors,
 	}
 	replay := s.startReplayer(ctx)
 	log, openErr := wal.Open(s.fileSystem, s.logDirectory, logOptions, replay.queueEntry)

@@ -165,7 +165,7 @@ type counters struct {
 func Open(fileSystem disk.FileSystem, directory string, options Options) (*Store, error) {
 	s, err := New(fileSystem, directory, options)
 	if err == nil {
-		err = s.Recover(context.Background())
+		err = s.Recover(context.Background(), false)
 	}
 	if err != nil {
 		return nil, err
@@ -214,9 +214,9 @@ func New(fileSystem disk.FileSystem, directory string, options Options) (*Store,
 }
 
 // Recover replays the log, which takes time in proportion to the write buffer, and starts the store. The end of ctx aborts the replay.
-// It may be called again after an error.
-func (s *Store) Recover(ctx context.Context) error {
-	if err := s.recoverShards(ctx); err != nil {
+// It may be called again after an error. discardsBadSectors is that of wal.Options.
+func (s *Store) Recover(ctx context.Context, discardsBadSectors bool) error {
+	if err := s.recoverShards(ctx, discardsBadSectors); err != nil {
 		s.discardReplayedState()
 		return fmt.Errorf("recover the shards from %q: %w", s.logDirectory, err)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pumice-fleetworks/picket/internal/platform/disk"
 	"github.com/pumice-fleetworks/picket/internal/platform/disk/memdisk"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // badPageDisk fails the reads of one page until a single write covers it.
@@ -148,21 +147,23 @@ func TestOpenReplacesOneUnreadableManifest(t *testing.T) {
 	}
 }
 
-func TestOpenPassesBadPageAmongEntries(t *testing.T) {
+// Each page up to the one after the log's end is bad in turn.
+func TestOpenDiscardsBadPageOnlyOnRequest(t *testing.T) {
 	fileSystem := memdisk.New(memdisk.Options{})
 	b := openTable(t, fileSystem, Options{})
 	b.commitKeys(t, 5, 3000)
-	_, err := tryOpenTable(t, b.createBadPageDisk(fileSystem, b.start+disk.Alignment), Options{})
-	knownbug.ExpectFailure(t, "a bad sector in the written part of a log keeps its node from starting", err)
-}
-
-func TestKnownBugBadPageAfterTheEndPreventsOpen(t *testing.T) {
-	fileSystem := memdisk.New(memdisk.Options{})
-	b := openTable(t, fileSystem, Options{})
-	b.commitKeys(t, 5, 3000)
-	_, err := tryOpenTable(t, b.createBadPageDisk(fileSystem, alignUp(uint64(b.GetEnd()), disk.Alignment)), Options{})
-	if err != nil {
+	for position := b.start; position <= alignUp(uint64(b.GetEnd()), disk.Alignment); position += disk.Alignment {
+		badDisk := b.createBadPageDisk(fileSystem, position)
+		_, err := tryOpenTable(t, badDisk, Options{})
+		require.ErrorIs(t, err, ErrBadSector)
 		require.ErrorIs(t, err, syscall.EIO)
+		// The read error passes.
+		openTable(t, badDisk.FileSystem.(*memdisk.FileSystem).Clone(), Options{}).checkVersions(t, b.versions, false)
+
+		discarded := openTable(t, badDisk, Options{DiscardsBadSectors: true})
+		require.True(t, discarded.IsDamaged())
+		require.GreaterOrEqual(t, len(discarded.versions), len(b.versions)-3, "a page touches at most three entries")
+		require.NoError(t, discarded.Close())
+		require.Len(t, openTable(t, badDisk, Options{}).versions, len(discarded.versions))
 	}
-	knownbug.ExpectFailure(t, "a bad sector in the page after a log's end keeps its node from starting", err)
 }

@@ -34,6 +34,8 @@ var (
 	ErrEntryTooLarge = errors.New("log entry is too large")
 	// ErrCorrupt reports an entry that the disk returns with a wrong checksum.
 	ErrCorrupt = errors.New("log entry is corrupt")
+	// ErrBadSector reports that Open cannot read a few pages that may have entries. It has changed nothing. See Options.DiscardsBadSectors.
+	ErrBadSector = errors.New("log has a bad sector")
 	// ErrUnreadable reports a failed read. The entry may be intact.
 	ErrUnreadable = errors.New("log entry is unreadable")
 )
@@ -51,6 +53,8 @@ type Options struct {
 	// WaitsForCompaction makes a full disk count as overload while compaction is about to free enough space.
 	// The owner must then call WaitForSpace and AppendBlocking without any lock that its compaction needs.
 	WaitsForCompaction bool
+	// DiscardsBadSectors makes Open zero the pages that it cannot read, and report the log as damaged. They may have been intact.
+	DiscardsBadSectors bool
 	// MustExist reports a log that has to be created as damaged.
 	MustExist bool
 	// ErasureInterval is the unit of the delays of EraseEntries and EraseDeadEntries, or 0 for the default.

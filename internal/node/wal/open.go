@@ -67,6 +67,9 @@ func (l *Log) recoverState(replay func(Location, []byte) error) error {
 	if err := l.replayRuns(reader, replay); err != nil {
 		return err
 	}
+	if l.options.DiscardsBadSectors && len(reader.badPages) > 0 {
+		l.reportDamage("unreadable pages are given up", "page_count", len(reader.badPages))
+	}
 	if err := l.beginRun(); err != nil {
 		return err
 	}

@@ -40,7 +40,12 @@ func (s *scanner) readBytes(position, size uint64) ([]byte, error) {
 			}
 		}
 	}
-	return s.window[position-s.windowStart:][:size], s.findBadPage(position, size)
+	data := s.window[position-s.windowStart:][:size]
+	if s.log.options.DiscardsBadSectors {
+		s.clearBadPages()
+		return data, nil
+	}
+	return data, s.findBadPage(position, size)
 }
 
 // readEntry returns the unverified entry at position with its header, or nil unless that is plausible and the entry ends by limit.
@@ -135,7 +140,7 @@ func (l *Log) replayRun(reader *scanner, runNumber, limit uint64, replay func(Lo
 			l.reportDamage("entries are missing", "start", l.end, "end", position)
 		}
 		if reader.skippedErr != nil {
-			return reader.skippedErr
+			return fmt.Errorf("%w: %w", ErrBadSector, reader.skippedErr)
 		}
 		l.end = searchStart
 		location := l.addEntryLocked(position, h.size)

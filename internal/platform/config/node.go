@@ -31,6 +31,8 @@ type Node struct {
 	Zone string `json:"zone,omitempty"`
 	// Weight is the node's share of the data, relative to the other nodes. 0 selects the size of its disk in GiB.
 	Weight uint32 `json:"weight,omitempty"`
+	// DiskSizeGiB replaces the size that the node's file system had at its last start, which an empty directory must roughly have. 0 selects that size.
+	DiskSizeGiB float64 `json:"disk_size_gib,omitempty"`
 	// Rack is the failure domain above the host.
 	Rack          string   `json:"rack,omitempty"`
 	DataDirectory string   `json:"data_directory"`

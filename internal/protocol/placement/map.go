@@ -87,6 +87,8 @@ type Node struct {
 	Zone string
 	// Weight is the node's share of the data, relative to the other nodes. It is 0 until the node has registered, unless configured.
 	Weight uint32
+	// DiskSize is that of the registered process's file system in bytes, or 0 if a monitor of release 0.3.1 has written the row.
+	DiskSize uint64
 }
 
 // IsRetired reports whether n, which may be nil, has the state NodeRetired.
@@ -111,6 +113,7 @@ func (n *Node) CodeFields(c *codec.Codec) {
 		codec.CodeInteger(c, &n.UndoneLossCount)
 		codec.CodeString(c, &n.Zone)
 		codec.CodeInteger(c, &n.Weight)
+		codec.CodeInteger(c, &n.DiskSize)
 	})
 }
 

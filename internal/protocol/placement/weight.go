@@ -26,6 +26,15 @@ func ChooseWeight(configured uint32, diskCapacity uint64, current uint32) uint32
 	return weight
 }
 
+// GetDiskSize returns DiskSize, or else the size that a default Weight implies, or 0. configuredWeight is that of the node's configuration.
+func (n *Node) GetDiskSize(configuredWeight uint32) uint64 {
+	// A weight of 1 also stands for every smaller disk.
+	if n.DiskSize == 0 && configuredWeight == 0 && n.Weight > 1 {
+		return uint64(n.Weight) * weightUnit
+	}
+	return n.DiskSize
+}
+
 // computeScales returns, for each NodeID, the mean weight of the active nodes divided by that of the node. Weights within the
 // planner's tolerance count as equal, so that disks of nearly one size cause no moves. An unknown weight counts as the median.
 func computeScales(m *Map) []float64 {

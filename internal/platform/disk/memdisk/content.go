@@ -86,6 +86,8 @@ type inode struct {
 	dirtyPages map[int64]bool
 	isLinked   bool
 	changeTime time.Time
+	// badPages is true for the indexes whose reads fail.
+	badPages map[int64]bool
 }
 
 func newInode() *inode {
@@ -143,7 +145,7 @@ func (c *copier) copyInode(source *inode) *inode {
 	if result := c.inodes[source]; result != nil {
 		return result
 	}
-	result := &inode{durable: source.durable.cloneContent(), changeTime: source.changeTime, dirtyPages: make(map[int64]bool)}
+	result := &inode{durable: source.durable.cloneContent(), changeTime: source.changeTime, badPages: maps.Clone(source.badPages), dirtyPages: make(map[int64]bool)}
 	c.inodes[source] = result
 	switch c.mode {
 	case survivalUnsynced:

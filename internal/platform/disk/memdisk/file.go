@@ -49,6 +49,9 @@ func (f *file) ReadAt(buffer []byte, offset int64) (size int, err error) {
 		if err := f.checkRange(buffer, offset); err != nil {
 			return err
 		}
+		if err := node.checkSectors(offset, offset+int64(len(buffer))); err != nil {
+			return err
+		}
 		size = node.current.readAt(buffer, offset)
 		return nil
 	})
@@ -83,6 +86,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 			return err
 		}
 		node.current.writeAt(data, offset)
+		node.replaceSectors(offset, end)
 		visitPages(offset, end, node.markDirty)
 		return nil
 	})
