@@ -69,6 +69,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [An extensible cluster map](map-format.md)
 - [One rule for the catch-ups of a member change](member-changes.md)
 - [Restarts and member changes](merge.md)
+- [The time of a restart, and a missing mount](restart-time.md)
 - [The monitors](monitors.md)
 - [What the model of the movable log left out](movable-log-review.md)
 - [A log that can leave its home group](movable-log.md)

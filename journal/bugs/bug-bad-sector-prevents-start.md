@@ -23,14 +23,24 @@ That is the [known limit](../log-recovery.md#limits) of a corrupt last batch, wh
 A manifest is now read only as far as its header claims, because no write would replace a bad sector in a page that a larger manifest has left.
 The files `map`, `witness` and `watermark` were already optional.
 
+## A bad sector among the entries
+
+Treating such a sector as a wrong checksum at once was rejected. An error that passes, on three nodes of a group, would lose commits that all three disks still have,
+and [no time limit tells it from a lasting one](bug-failed-read-taken-for-bad-content.md). So the log stays unchanged until the peers have shown that it is not needed, and only then counts as corrupt.
+
+| Option | Result |
+|---|---|
+| Skip the page in memory, keep its segment, and replay it at a later start | Rejected on paper. The entries of a partial catch-up would override the hidden ones, while the old catch-up generations became valid again. The log could also release nothing while one group waited |
+| Move the log aside, and vote from an empty one | Rejected on paper. After the first vote in one group, the old log can return only as an old disk, and that needs an operator |
+| Catch up every group into a scratch store, without a vote | Chosen for the commit log and the chunk log. It reads the peers' payloads, and a restart at any time finds the old log unchanged. It copies the logs twice |
+| Ask for an audit | Chosen for the shard log and the hint log. The node cannot list what it has lost, but the audit compares the other replicas with every checkpoint |
+
+`TestBadCommitLogIsKeptWhilePeersLackItsCommits` and `TestBadShardLogIsKeptWhilePeersLackItsCheckpoint` have the passing error on three nodes. Three of 19 seeds add bad sectors to all four logs.
+
 ## What remains
 
-A bad sector in the written part of a log, or in the page where its next entry would begin, still fails the start, as an unreadable image file does. The error names the file.
-The node's data is then rebuilt from its peers by starting it on an empty directory.
-
-Treating such a sector as a wrong checksum was rejected. The start would drop the entries and mark the disk as no source, for good. An error that passes, on three nodes of a group,
-would then lose commits that all three disks still have, and [no time limit tells it from a lasting one](bug-failed-read-taken-for-bad-content.md).
-A safe version would keep the log unchanged until the peers have supplied everything, which needs a second log beside it.
+An unreadable image file still fails the start, and so do more than 64 bad pages, two unreadable manifests, and a sector that refuses the write. The error names the file.
+One group that cannot catch up keeps a node with a bad commit log from voting in all others. The audit reads no blocks, so a peer's unknown damage can still be the only other copy of a checkpoint.
 
 ## Cost
 
@@ -39,7 +49,7 @@ None.
 ## Tests
 
 `TestOpenPassesOnlyBadPagesBeyondTheEnd`, `TestOpenKeepsBadPageAfterCorruptEntry`, `TestFailedReadsOfOpenLoseNothing`, `TestOpenReplacesOneUnreadableManifest` and
-`TestUnreadableIdentityIsReplacedOnlyBesideItsMarker`. `TestOpenPassesBadPageAmongEntries` is an expected failure.
+`TestUnreadableIdentityIsReplacedOnlyBesideItsMarker`. `TestOpenDiscardsBadPageOnlyOnRequest` has the pages among the entries.
 
 ## A fix that was undone
 

@@ -33,6 +33,8 @@ counted as intact, and a clone whose deltas supplied every checksum was never re
 
 ## Cost
 
+This was the cost up to release 0.3.1. A start now verifies [only some shards](../restart-time.md).
+
 After each restart the status stays `degraded` until the node has read all of its blocks, with one thread, and during half of the time while it serves commits. At an assumed 500 MB/s that is 14 hours
 for 25 TB; it was not measured at that size. A rolling restart need not wait for it: the status says when only the verification remains.
 
@@ -40,7 +42,7 @@ for 25 TB; it was not measured at that size. A rolling restart need not wait for
 
 Damage that arises under a running node stays unknown until a read or the scrubber reaches it. No status can exclude it: a disk whose bit flips after the block's last read gives the
 node the same results as an intact one, however often the node reads. Reading every disk for each status would only move that moment, and take hours.
-`TestKnownBugHealthyWithDamageUnderRunningNode` shows it. Restarting a node verifies it on demand.
+`TestKnownBugHealthyWithDamageUnderRunningNode` shows it. A start without the file `shards-restart` verifies a node on demand.
 
 A drain does not depend on such a status. The successor verifies each block that it copies, the leaving node is one of its sources, and that node drops nothing before the successor is complete and intact.
 `TestMoveSurvivesUnknownDamageOfTheOtherReplicas` shows it. Replacing a disk without a drain loses a block only if both other replicas have lost it.
