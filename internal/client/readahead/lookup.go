@@ -30,7 +30,7 @@ func (r *Tracker) StartLookup(lookUp func()) (isStarted bool) {
 
 // GetLookupWindow returns the number of pages of pageSize bytes that a scan may keep prefetched.
 func (r *Tracker) GetLookupWindow(pageSize int) int {
-	return min(maxLookupWindow, r.getCacheShare()/max(pageSize/blockSize, 1))
+	return min(maxLookupWindow, r.claimWindow()/max(pageSize/blockSize, 1))
 }
 
 // listPageBlocks returns the blocks of the pages at pageIndexes.
@@ -67,7 +67,7 @@ func (r *Tracker) StartPrefetch(offset, size int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	first := uint64(offset / blockSize)
-	end := first + uint64(min(r.getCacheShare(), maxPrefetchBlockCount))
+	end := first + uint64(min(r.claimWindow(), maxPrefetchBlockCount))
 	if expectedEnd := uint64(offset+size+blockSize-1) / blockSize; expectedEnd <= end {
 		r.expectedBlocks, end = blockset.Range{First: first, End: expectedEnd}, expectedEnd
 	}

@@ -166,8 +166,7 @@ func (r *Tracker) fillListWindowLocked(list *pageList, isCovered bool) (isActive
 	if !list.isScanned() {
 		return false
 	}
-	// The windows of all volumes must fit in the cache together.
-	window := min(windowGrowth*list.readCount, min(maxListWindow, r.getCacheShare())/list.getBlocks(list.listIndex).GetCount())
+	window := min(windowGrowth*list.readCount, min(maxListWindow, r.claimWindow())/list.getBlocks(list.listIndex).GetCount())
 	if isCovered {
 		window = min(window/2, maxCoveredListWindow)
 	}

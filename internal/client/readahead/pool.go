@@ -20,6 +20,7 @@ type Pool struct {
 	transferBlockCount                                   int
 	scanSlots, pageReadSlots, neighborSlots, warmupSlots *semaphore.Weighted
 	prefetchPacer                                        prefetchPacer
+	scanningVolumes                                      scanningVolumes
 }
 
 // NewPool returns a pool whose sequential scans have up to transferCount requests of transferBlockCount blocks in flight.

@@ -49,6 +49,8 @@ type Options struct {
 type Tracker struct {
 	Options
 	pool *Pool
+	// The mutex of pool.scanningVolumes guards lastWindowInterval.
+	lastWindowInterval int64
 
 	mutex sync.Mutex
 	// descendingScans holds mirrored positions. PRAGMA integrity_check, for one, reads leaves in descending order.
