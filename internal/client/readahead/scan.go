@@ -36,7 +36,10 @@ func keepBlocks(blocks blockset.Range) blockset.Range { return blocks }
 type scan struct {
 	// The scan has read blocks in [first, readEnd), and requested those up to requestedEnd.
 	first, readEnd, requestedEnd uint64
-	// window is the number of blocks to keep requested beyond readEnd.
+	// windowStart follows readEnd, but each read moves it by at most its own blocks and maxScanGap.
+	// So reads with larger gaps leave the window, and end the scan.
+	windowStart uint64
+	// window is the number of blocks to keep requested beyond windowStart.
 	window                uint64
 	readCount, blockCount int
 	// skippedAverage is the number of blocks that the scan passes for each that it reads.
@@ -93,8 +96,11 @@ func (l *scanList) recordRead(blocks blockset.Range, isMiss bool) *scan {
 	if current.readCount++; current.readEnd > 0 {
 		current.skippedCount = int(blocks.First - min(blocks.First, current.readEnd))
 		current.updateAverage(&current.skippedAverage, current.skippedCount/blocks.GetCount())
+	} else {
+		current.windowStart = blocks.First
 	}
 	current.readEnd = max(current.readEnd, blocks.End)
+	current.windowStart = min(current.readEnd, current.windowStart+maxScanGap+uint64(blocks.GetCount()))
 	current.requestedEnd = max(current.requestedEnd, blocks.End)
 	current.blockCount += blocks.GetCount()
 	copy(l[1:], l[:index])
@@ -114,7 +120,7 @@ func (r *Tracker) fillWindowLocked(current *scan, convert func(blockset.Range) b
 		first := current.requestedEnd
 		transfer := convert(r.findTransfer(convert(blockset.Range{First: first, End: first + 1}).First))
 		end := min(first+current.window/2, transfer.End, volumeEnd)
-		if end <= first || end > current.readEnd+current.window || !r.startScanRequestLocked(blockset.Set{Range: convert(blockset.Range{First: first, End: end})}, r.pool.scanSlots) {
+		if end <= first || end > current.windowStart+current.window || !r.startScanRequestLocked(blockset.Set{Range: convert(blockset.Range{First: first, End: end})}, r.pool.scanSlots) {
 			break
 		}
 		current.requestedEnd = end
