@@ -40,6 +40,7 @@ type pageLists [pageListCount]pageList
 func (r *Tracker) AddPageList(pageSize int, appendIndexes func([]uint32) []uint32) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.pageBlockCount = uint64(max(pageSize/blockSize, 1))
 	// The point reads of other connections must not displace the list of a scan.
 	index := pageListCount - 1
 	for index > pageListCount/2 && r.pageLists[index].isScanned() && r.pageLists[index].countRemainingPages() == maxScanGap {
@@ -93,12 +94,13 @@ func (l *pageList) hasListIndex(listIndex int) bool {
 	return 0 <= listIndex && listIndex < len(l.pageIndexes)
 }
 
-// continueScan advances the scan if it reaches block within maxScanGap pages.
+// continueScan advances the scan if it reaches block within maxScanGap pages, and skips at most maxScanGap blocks.
 func (l *pageList) continueScan(block uint64) bool {
 	if l.readCount > 0 && l.getBlocks(l.listIndex).IncludesBlock(block) {
 		return true // A large page has several blocks.
 	}
-	for distance := 1; distance <= maxScanGap && l.readCount > 0; distance++ {
+	maxDistance := min(maxScanGap, 1+maxScanGap*blockSize/int(l.pageSize))
+	for distance := 1; distance <= maxDistance && l.readCount > 0; distance++ {
 		for _, direction := range [...]int{1, -1} {
 			listIndex := l.listIndex + direction*distance
 			if direction != -l.direction && l.hasListIndex(listIndex) && l.getBlocks(listIndex).First == block {

@@ -39,4 +39,6 @@ func NewPool(transferCount int64, transferBlockCount int, logger *slog.Logger) *
 }
 
 // NewTracker returns the tracker of one open volume.
-func (p *Pool) NewTracker(options Options) *Tracker { return &Tracker{Options: options, pool: p} }
+func (p *Pool) NewTracker(options Options) *Tracker {
+	return &Tracker{Options: options, pool: p, pageBlockCount: 1}
+}

@@ -60,6 +60,11 @@ type Tracker struct {
 	span                            missSpan
 	misses                          missHistory
 	lastMiss                        blockset.Range
+	// pageBlockCount is that of the last page list, and at least 1.
+	pageBlockCount uint64
+	// lastPrefetchedPage has the block of the last RecordPrefetchedRead, and lastWindowBlockCount is its result.
+	lastPrefetchedPage   blockset.Range
+	lastWindowBlockCount int
 	// scanMissAllowance is the number of further misses that count as the way of the last scan to its next leaves, and so fetch no neighbors.
 	scanMissAllowance int
 	hasStartedWarmup  bool
@@ -76,6 +81,7 @@ type Tracker struct {
 }
 
 // RecordPrefetchedRead takes the first read of a prefetched block. It returns the window in blocks of the dense scan that the read continues, or 0.
+// The blocks of one page count as one read, as they do in a miss.
 func (r *Tracker) RecordPrefetchedRead(block uint64) (windowBlockCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -83,10 +89,14 @@ func (r *Tracker) RecordPrefetchedRead(block uint64) (windowBlockCount int) {
 		if list := r.pageLists.recordRead(block, false, false); list != nil {
 			r.fillListWindowLocked(list, false)
 		}
-	} else {
-		windowBlockCount, _ = r.advanceScansLocked(blockset.Range{First: block, End: block + 1}, false)
+		return 0
 	}
-	return windowBlockCount
+	if !r.lastPrefetchedPage.IncludesBlock(block) {
+		first := block - block%r.pageBlockCount
+		r.lastPrefetchedPage = blockset.Range{First: first, End: first + r.pageBlockCount}
+		r.lastWindowBlockCount, _ = r.advanceScansLocked(r.lastPrefetchedPage, false)
+	}
+	return r.lastWindowBlockCount
 }
 
 // RecordMiss starts the read-ahead that a miss calls for, and returns the blocks that the caller should request.
@@ -96,7 +106,7 @@ func (r *Tracker) RecordMiss(blocks blockset.Range) blockset.Range {
 	if blocks == r.lastMiss { // ReadAt follows a StartFetch that has failed.
 		return blocks
 	}
-	r.lastMiss = blocks
+	r.lastMiss, r.lastPrefetchedPage = blocks, blockset.Range{}
 	r.span.recordRead(blocks.First, true)
 	if _, isScan := r.advanceScansLocked(blocks, true); isScan {
 		return blocks

@@ -57,3 +57,28 @@ func TestScanContinuesAfterLargeGaps(t *testing.T) {
 		require.Equal(t, minScanReadCount, missCount)
 	})
 }
+
+func TestLargePagesAreReadAheadOnlyForScans(t *testing.T) {
+	runWithColdVolumes(t, func(t *testing.T, openVolume func(Limits) *Volume) {
+		for _, pageBlockCount := range []int{4, 8, 16} {
+			pageCount := coldBlockCount / pageBlockCount
+			openListedVolume := func() *Volume {
+				v := openVolume(Limits{})
+				disableNeighbors(v)
+				v.GetReadAhead().AddPageList(pageBlockCount*blockSize, func([]uint32) []uint32 { return listPageRuns(1, pageCount, 1, 1) })
+				return v
+			}
+			sparsePages := listPageRuns(1, pageCount, 1, 8)
+			fetchedCount, _ := readPages(t, openListedVolume(), pageBlockCount, sparsePages)
+			require.Equal(t, len(sparsePages)*pageBlockCount, fetchedCount, "missed pages of %d blocks", pageBlockCount)
+
+			v := openListedVolume()
+			v.GetReadAhead().FetchPages(pageBlockCount*blockSize, sparsePages)
+			fetchedCount, _ = readPages(t, v, pageBlockCount, sparsePages)
+			require.Zero(t, fetchedCount, "prefetched pages of %d blocks", pageBlockCount)
+
+			_, missCount := readPages(t, openListedVolume(), pageBlockCount, listPageRuns(1, pageCount, 7, 8))
+			require.Equal(t, minScanReadCount*pageBlockCount, missCount, "scan of pages of %d blocks", pageBlockCount)
+		}
+	})
+}
