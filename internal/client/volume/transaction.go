@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -135,6 +136,9 @@ func (t *Transaction) writeSegment(part segment) error {
 		return err
 	}
 	dirty := &t.committer.dirtyBlocks
+	if t.isUnchanged(part) {
+		return nil
+	}
 	if len(part.data) == blockSize {
 		return dirty.putBlock(part.block, part.data)
 	}
@@ -149,6 +153,17 @@ func (t *Transaction) writeSegment(part segment) error {
 	}
 	copy(content[part.offset:], part.data)
 	return dirty.putBlock(part.block, content[:])
+}
+
+// isUnchanged reports whether the cache shows that part repeats committed bytes of a block that is not dirty.
+// SQLite writes whole pages, so most blocks of a large page do. They must not count toward Limits.BufferedBlockCount.
+func (t *Transaction) isUnchanged(part segment) (isEqual bool) {
+	if c := t.committer; part.block < t.inheritedBlockCount && !c.dirtyBlocks.hasBlock(part.block) {
+		c.state.cache.Inspect(c.state.getKey(part.block), func(committed []byte) {
+			isEqual = bytes.Equal(committed[part.offset:][:len(part.data)], part.data)
+		})
+	}
+	return isEqual
 }
 
 // Truncate sets the size in bytes.
