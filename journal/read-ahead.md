@@ -82,3 +82,28 @@ Not predicted: the rows that FTS5 finds, a join through an index of the inner ta
 Wrong guess: lease renewals. A memtable that is not empty had a timer of 2 s, to notice a pause, although one below 64 KiB waits for a minute anyway.
 That was 1,500 wake-ups a second. Such a memtable now has only the timer of its age, which ends at a multiple of 0.5 s, so that the checkpoints of a process share wake-ups and flushes.
 The two changes were not measured apart.
+
+## Four faults of the rules above
+
+These are single runs from Python, with five nodes on tmpfs and a saturated machine, so only counts are given. "Before" is 0.3.1. Each case depends on one change, except the third.
+
+| Case | Before | After |
+|---|---|---|
+| 1,000 cold rows through an index, beside 1,500 idle databases, with a budget of 64 MiB | 680 misses, 36 MiB | 13 misses, 7 MiB |
+| 400 cold rows through an index of a table of 200 MiB, after a scan of the 2 MiB before it | 46 MiB | 5 MiB |
+| 320 cold rows through an index, one in every eighth page of 64 KiB, which is 20 MiB | 180 MiB | 20 MiB |
+| A transaction that changes 200 bytes in each of 300 cached pages of 64 KiB | 19,107 KiB sent | 63 KiB |
+
+**Windows.** Each open database had an equal share of the probation queue. Now only those that have asked for a window in the last one to two seconds share it.
+Counting the databases with a recent miss was the other option: a trickle of point reads in each would have restored the fault, although a miss takes one block.
+The allowance for neighbors in a full cache is still divided among all open databases, because each may use it once.
+
+**Sparse reads after a scan.** Any read within the window moved the window to that read. Each read now moves it by at most its own size and the gap of 16 blocks that a new scan may have.
+So an earlier scan costs at most about one more window. By reasoning, two other rules fail. Ending a scan when its average gap is large ends dense scans too, which jump to each interior page and over cached ranges.
+Ignoring only the read after a jump lets a leaf with an overflow page move the window.
+
+**Large pages.** A list's gap was 16 pages of any size, and is now also at most 64 KiB. The blocks of a prefetched page counted as 16 reads, which started a scan in file order, and now count as one.
+The cost is that a scan of large pages, most of which are cached, is no longer recognized. The rules for extents remain for it.
+
+**Unchanged blocks.** After its stream of deltas had ended, a transaction buffered every written block, and above 4,096 of them it compared none. A write that equals the cached committed bytes is now dropped at once.
+Raising the limit by the page size would have taken 16 times the memory or spill file. A block that only SQLite has cached is still sent whole.
