@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pumice-fleetworks/picket/internal/platform/config"
 	"github.com/pumice-fleetworks/picket/test/harness"
 	"github.com/pumice-fleetworks/picket/test/sqlclient"
 )
@@ -22,6 +23,7 @@ func mountSmallDisks(t *testing.T, cluster *harness.Cluster, nodes []*harness.Se
 	t.Helper()
 	for _, node := range nodes {
 		node.Kill()
+		node.ChangeNodeConfig(func(changed *config.Node) { changed.DiskSizeGiB = float64(megabytes) / 1024 })
 		if err := syscall.Mount("tmpfs", node.GetPath(""), "tmpfs", 0, fmt.Sprintf("size=%dm", megabytes)); err != nil {
 			harness.SkipUnlessCI(t, "the test needs the permission to mount a tmpfs: %v", err)
 		}
