@@ -59,6 +59,7 @@ func TestFeaturesTogetherUnderFaults(t *testing.T) {
 	checkHistory(t, events, history.Options{
 		Lease: *lease, TimeScale: options.TimeScale, MinCommitCount: commitsPerFault * len(injectedFaults) * roundCount, MinTakeoverCount: roundCount, MinEvictionCount: 1,
 	})
+	requireDiskCacheHits(t, events)
 	require.Positive(t, stopSampling()["shard_run_written_bytes"], "the bytes of run files")
 
 	for index := range featureDatabaseCount {
@@ -78,14 +79,6 @@ func (i *injector) cutPower(disks volatileDisks, servers []*harness.Server) {
 	disks.cutPower(i.t, servers, chooseElements([]float64{1, 0.5, 0.1}, 1)[0])
 	sleepDuringFault()
 	i.cluster.Start()
-}
-
-func enableDiskCache(t *testing.T, configPath string) {
-	t.Helper()
-	clientConfig, err := config.LoadClient(configPath)
-	require.NoError(t, err)
-	clientConfig.CacheDirectory, clientConfig.CacheSizeMiB = t.TempDir(), 64
-	require.NoError(t, config.Save(configPath, clientConfig))
 }
 
 func startBackupService(t *testing.T, cluster *harness.Cluster) (backupURL string, stopService func()) {

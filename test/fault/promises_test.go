@@ -64,6 +64,7 @@ func startFaultClusterWithProgram(t *testing.T, picketPath string, nodeCount int
 
 func TestPromisesUnderFaults(t *testing.T) {
 	cluster, network := startFaultCluster(t, *nodeCount)
+	enableDiskCache(t, network.proxiedConfigPath)
 	events, roundCount := recordHistory(t, cluster, network, faults, recorder.Options{PicketPath: harness.BuildPicket(t), DatabaseCount: *databaseCount, TimeScale: getTimeScale()})
 	checkHistory(t, events, history.Options{
 		Lease:                *lease,
@@ -74,6 +75,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 		MinReadOnlyViewCount: minReadOnlyViewCount * *databaseCount * roundCount,
 		MinCopyViewCount:     minCopyViewCount * *databaseCount * roundCount,
 	})
+	requireDiskCacheHits(t, events)
 }
 
 // startRecorder completes options, and runs two writers per database until stopRecorder is called. waitForEvents

@@ -124,6 +124,8 @@ type Event struct {
 	IsLarge bool `json:"is_large,omitempty"`
 	// TwoCopyCommitCount is the session's count of commits with two acknowledgements, at a read.
 	TwoCopyCommitCount uint64 `json:"two_copy_commits,omitempty"`
+	// DiskCacheHitCount is that of PRAGMA picket_status.
+	DiskCacheHitCount uint64 `json:"disk_cache_hits,omitempty"`
 }
 
 // String returns the event's line in a history file.
