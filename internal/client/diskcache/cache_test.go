@@ -164,6 +164,37 @@ func TestFilesFollowTheOwner(t *testing.T) {
 		time.Sleep(2 * diskcache.LockRetryInterval)
 		require.True(t, next.resume(func() {}))
 		require.Equal(t, extentBlockCount, next.countAllHits(t))
+
+		last := attachOwner(first, next.database)
+		for _, isReplaced := range []bool{false, true} {
+			require.False(t, last.resume(func() {}))
+			next.isReplaced.Store(isReplaced)
+			time.Sleep(3 * time.Second)
+		}
+		require.True(t, last.resume(func() {}))
+		require.Equal(t, extentBlockCount, last.countAllHits(t))
+	})
+}
+
+func TestProcessesOnOneDirectoryRestartWarm(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		var owners []*owner
+		var kills []func()
+		for _, name := range []string{"a", "b", "c"} {
+			cache, kill := m.startProcess(2, true)
+			owners, kills = append(owners, openWarmOwner(t, cache, createDatabase(name, 2*extentBlockCount))), append(kills, kill)
+		}
+		for _, kill := range kills {
+			kill()
+		}
+		time.Sleep(time.Hour)
+		for _, previous := range owners[:2] {
+			cache, _ := m.startProcess(2, true)
+			time.Sleep(time.Second)
+			require.Zero(t, openWarmOwner(t, cache, previous.database).fetchedCount.Load())
+		}
+		time.Sleep(10 * time.Minute)
+		require.Less(t, m.GetFiles().GetUsedBytes(), uint64(5*extentSize), "the file that no process has opened is beyond every size")
 	})
 }
 

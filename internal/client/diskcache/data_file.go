@@ -96,10 +96,17 @@ func (d *Database) createFile() (err error) {
 	if err != nil {
 		d.closeFile()
 	}
-	if errors.Is(err, disk.ErrLocked) {
+	if err == nil || errors.Is(err, disk.ErrLocked) {
 		return nil
 	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.createRetryTime = time.Now().Add(writeBackoff)
 	return err
+}
+
+func (d *Database) mayHaveFileLocked() bool {
+	return d.file != nil || !time.Now().Before(d.createRetryTime)
 }
 
 // closeFile requires ioLock. It empties the index, and leaves a persistent file to others.

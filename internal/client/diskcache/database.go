@@ -69,8 +69,9 @@ type Database struct {
 	isFileObsolete  bool
 
 	// file is nil until the first write or a load. isWritable says that this process holds its lock, or may create it.
-	file       *dataFile
-	isWritable bool
+	file            *dataFile
+	isWritable      bool
+	createRetryTime time.Time
 	// pendingBlocks are valid too. writeQueue has those that no flush has taken, and also invalidated ones.
 	pendingBlocks map[uint64]*pendingBlock
 	writeQueue    []*pendingBlock

@@ -42,6 +42,8 @@ const (
 type Source interface {
 	// StartFill returns a function that passes ascending blocks of one extent to StoreBlock. That may be called concurrently until finish.
 	StartFill(ctx context.Context) (fillBlocks func(ctx context.Context, blocks []uint64) error, finish func(), err error)
+	// HasLease reports whether the source is an owner that no other has replaced. It may block.
+	HasLease() bool
 }
 
 // filler decides which extents the cache has.
@@ -107,7 +109,7 @@ func (d *Database) countMissingPagesLocked(index uint64) int64 {
 func (d *Database) rankExtents(candidates, victims *ranking, halvesHeat bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	isFillable := candidates != nil && d.source != nil && d.isWritable && (d.ownerNamespace == 0 || d.isOwnerCurrent)
+	isFillable := candidates != nil && d.source != nil && d.isWritable && d.mayHaveFileLocked() && (d.ownerNamespace == 0 || d.isOwnerCurrent)
 	for index := range uint64(len(d.extents)) {
 		current := &d.extents[index]
 		if halvesHeat {
@@ -175,7 +177,7 @@ func (c *Cache) planFill() (plan []rankedExtent) {
 	}
 	victims := coldest.listExtents()
 	// Loaded files can exceed the capacity, as after a change of the size.
-	c.shrinkIdleFiles(0, idleFileProtection)
+	c.shrinkIdleFiles(0, false)
 	for ; len(victims) > 0 && c.space.usedCount.Load() > c.space.capacity; victims = victims[1:] {
 		victims[0].evictExtent()
 		c.filler.requestFill()
@@ -187,10 +189,8 @@ func (c *Cache) planFill() (plan []rankedExtent) {
 	for _, candidate := range candidates.listExtents() {
 		missingCount := candidate.countMissingPages()
 		lacksRoom := func() bool { return missingCount > 0 && c.space.countFreePages() < plannedCount+missingCount }
-		if candidate.heat > heatMargin && lacksRoom() {
-			c.shrinkIdleFiles(plannedCount+missingCount, 0)
-		} else if lacksRoom() {
-			c.shrinkIdleFiles(plannedCount+missingCount, idleFileProtection)
+		if lacksRoom() {
+			c.shrinkIdleFiles(plannedCount+missingCount, candidate.heat > heatMargin)
 		}
 		for ; lacksRoom() && len(victims) > 0 && candidate.heat > 2*victims[0].heat+heatMargin; victims = victims[1:] {
 			victims[0].evictExtent()

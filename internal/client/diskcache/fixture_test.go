@@ -84,6 +84,7 @@ type owner struct {
 	blocks       *diskcache.Database
 	view         diskcache.View
 	fetchedCount atomic.Uint64
+	isReplaced   atomic.Bool
 }
 
 func attachOwner(cache *diskcache.Cache, d *database) *owner {
@@ -123,6 +124,8 @@ func (o *owner) close() {
 	o.blocks.DetachOwner(o.view.OwnerNamespace)
 	o.blocks.Release()
 }
+
+func (o *owner) HasLease() bool { return !o.isReplaced.Load() }
 
 func (o *owner) StartFill(context.Context) (func(context.Context, []uint64) error, func(), error) {
 	return func(_ context.Context, blocks []uint64) error {

@@ -224,17 +224,9 @@ func (d *Database) Save(ctx context.Context) error {
 	return err
 }
 
-// runSaves saves each modified database in turn, and gives up the files that an owner in another process waits for.
+// runSaves saves each modified database in turn.
 func (c *Cache) runSaves() {
-	c.startTask(func() {
-		for clock.Sleep(c.ctx, LockRetryInterval) == nil {
-			for _, d := range c.listDatabases() {
-				if !d.HasOwner() && d.IsWritable() {
-					_ = d.runIO(c.ctx, d.yieldFiles) // It reports the error.
-				}
-			}
-		}
-	})
+	c.startTask(c.runYields)
 	for clock.Sleep(c.ctx, growthSaveInterval/3) == nil {
 		for _, d := range c.listDatabases() {
 			if d.isSaveDue() {
@@ -251,10 +243,24 @@ func (d *Database) isSaveDue() bool {
 	return d.isModified && d.file != nil && (age >= saveInterval || age >= growthSaveInterval && d.pageCount > d.savedPageCount+d.savedPageCount/8)
 }
 
-func (d *Database) yieldFiles() error {
-	if d.file == nil || !d.IsWritable() || d.HasOwner() || !d.file.IsLockedByOther(ownerLock) {
-		return nil
+// runYields gives up the files that an owner in another process waits for. An owner here is rarely the replaced one, so it is checked less often.
+func (c *Cache) runYields() {
+	const ownerCheckPeriod = 8
+	for round := 1; clock.Sleep(c.ctx, LockRetryInterval) == nil; round++ {
+		for _, d := range c.listDatabases() {
+			if (round%ownerCheckPeriod == 0 || !d.HasOwner()) && d.isAwaited() {
+				_ = d.runIO(c.ctx, func() error { // It reports the error.
+					defer d.closeFile()
+					return d.saveIndex()
+				})
+			}
+		}
 	}
-	defer d.closeFile()
-	return d.saveIndex()
+}
+
+func (d *Database) isAwaited() bool {
+	d.mutex.Lock()
+	file, source, isWritable := d.file, d.source, d.isWritable
+	d.mutex.Unlock()
+	return file != nil && isWritable && file.IsLockedByOther(ownerLock) && (source == nil || !source.HasLease())
 }

@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// sweepInterval is the time between two searches for the files of deleted databases.
-	sweepInterval = time.Minute
-	// idleFileProtection is the time for which an idle file yields only to hot extents, because a restarted process is about to open its database.
+	// The time between two searches for idle files and for deleted databases doubles between these.
+	minSweepInterval = 4 * time.Second
+	maxSweepInterval = time.Minute
+	// For idleFileProtection after its last use, or after the start of the cache, an idle file yields only
+	// to hot extents, because a restarted process may be about to open its database.
 	idleFileProtection = 5 * time.Minute
 )
 
@@ -27,6 +29,10 @@ type space struct {
 	capacity int64
 	// usedCount is the sum over all Databases, and idleCount that over idleFiles.
 	usedCount, idleCount atomic.Int64
+	// excessCount is the part of the protected idle files that was beyond the capacity at the last scan. It is
+	// not counted, because it may be that of other processes on the directory, which each have a capacity.
+	excessCount atomic.Int64
+	startTime   time.Time
 	// suspensionCount is positive after a failed write.
 	suspensionCount atomic.Int64
 	// isScanned is closed when idleFiles is known.
@@ -43,9 +49,27 @@ type idleFile struct {
 	saveTime  time.Time
 }
 
-func (s *space) initialize(capacity int64) { s.capacity, s.isScanned = capacity, make(chan struct{}) }
+func (s *space) initialize(capacity int64) {
+	s.capacity, s.isScanned, s.startTime = capacity, make(chan struct{}), time.Now()
+}
 
-func (s *space) countFreePages() int64 { return s.capacity - s.usedCount.Load() - s.idleCount.Load() }
+func (s *space) countFreePages() int64 {
+	return s.capacity - s.usedCount.Load() - max(s.idleCount.Load()-s.excessCount.Load(), 0)
+}
+
+func (s *space) isProtected(file idleFile) bool {
+	return min(time.Since(file.saveTime).Abs(), time.Since(s.startTime)) < idleFileProtection
+}
+
+func (s *space) updateExcess() {
+	protectedCount := int64(0)
+	for _, file := range s.listIdleFiles() {
+		if s.isProtected(file) {
+			protectedCount += file.pageCount
+		}
+	}
+	s.excessCount.Store(min(max(s.usedCount.Load()+protectedCount-s.capacity, 0), protectedCount))
+}
 
 func (s *space) countAvailablePages() int64 {
 	if s.suspensionCount.Load() > 0 {
@@ -149,13 +173,13 @@ func (c *Cache) removeFiles(stem string) error {
 	return errors.Join(c.removeIndexFiles(stem), c.directory.RemoveFile(stem+dataSuffix))
 }
 
-// shrinkIdleFiles shrinks the oldest files with at least minAge, until pageCount pages are free.
-func (c *Cache) shrinkIdleFiles(pageCount int64, minAge time.Duration) {
+// shrinkIdleFiles shrinks the oldest files until pageCount pages are free.
+func (c *Cache) shrinkIdleFiles(pageCount int64, includesProtected bool) {
 	if c.space.idleCount.Load() == 0 {
 		return
 	}
 	for _, oldest := range c.space.listIdleFiles() {
-		if c.space.countFreePages() >= pageCount || minAge > 0 && time.Since(oldest.saveTime) < minAge {
+		if c.space.countFreePages() >= pageCount || c.space.idleCount.Load() <= c.space.excessCount.Load() || !includesProtected && c.space.isProtected(oldest) {
 			return
 		}
 		c.visitIdleFile(oldest.stem, func(file disk.CacheFile, idle *idleFile) error {
@@ -172,8 +196,8 @@ func (c *Cache) runSweeps() {
 		stored = c.scanIdleFiles()
 	}
 	close(c.space.isScanned)
-	for {
-		nextTime := time.Now().Add(sweepInterval)
+	for interval := minSweepInterval; ; interval = min(2*interval, maxSweepInterval) {
+		nextTime := time.Now().Add(interval)
 		if c.options.IsObsolete != nil {
 			c.dropObsoleteBlocks(stored)
 		}
@@ -210,6 +234,7 @@ func (c *Cache) scanIdleFiles() (stored []*storedIndex) {
 			return nil
 		})
 	}
+	c.space.updateExcess()
 	return stored
 }
 

@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/platform/clock"
+	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
 )
 
 // warmStallTimeout is the time without progress after which Warm fails.
 const warmStallTimeout = 30 * time.Second
 
 // ErrUnavailable reports that this process cannot write a database's files.
-var ErrUnavailable = errors.New("the disk cache has failed, or another process has the files of the database")
+var ErrUnavailable = errors.New("a write to the disk cache has failed, or another process has the files of the database")
 
 // Warm fills the database, hottest extents first, as far as it fits. Other databases' extents make room for it.
 // It returns the number of cached blocks. After the end of ctx or without progress it returns, even if the disk hangs.
@@ -45,16 +46,13 @@ var errWarm = errors.New("the database is warm")
 
 func (d *Database) fillAllExtents(ctx context.Context, reportProgress func()) error {
 	c := d.cache
-	if !c.isOpen.Load() || !d.IsWritable() {
+	if !c.isOpen.Load() {
 		return ErrUnavailable
 	}
 	if err := c.awaitScan(ctx); err != nil {
 		return err
 	}
 	for remaining := d.listExtentsByHeat(); len(remaining) > 0; reportProgress() {
-		if c.space.suspensionCount.Load() > 0 {
-			return ErrUnavailable
-		}
 		plan := remaining[:min(len(remaining), planExtentCount)]
 		remaining = remaining[len(plan):]
 		d.makeRoom(plan)
@@ -66,15 +64,27 @@ func (d *Database) fillAllExtents(ctx context.Context, reportProgress func()) er
 		})
 		// Nodes refuse speculative reads while they are busy.
 		for len(plan) > 0 {
+			if !d.acceptsBlocks() {
+				return ErrUnavailable
+			}
 			err := c.fillExtents(ctx, plan, nil)
 			if plan = slices.DeleteFunc(plan, rankedExtent.isFilled); err == nil {
 				reportProgress()
-			} else if c.space.suspensionCount.Load() > 0 || clock.Sleep(ctx, minPlanDelay) != nil {
+			} else if !errors.Is(err, wire.StatusOverloaded) || clock.Sleep(ctx, minPlanDelay) != nil {
 				return err
 			}
 		}
 	}
+	if !d.acceptsBlocks() {
+		return ErrUnavailable
+	}
 	return d.Save(ctx)
+}
+
+func (d *Database) acceptsBlocks() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isWritable && d.mayHaveFileLocked() && d.cache.space.suspensionCount.Load() == 0
 }
 
 // listExtentsByHeat marks all as not filled.
@@ -101,7 +111,7 @@ func (d *Database) makeRoom(plan []rankedExtent) {
 	for _, planned := range plan {
 		pageCount += planned.countMissingPages()
 	}
-	for c.shrinkIdleFiles(pageCount, 0); pageCount > 0 && c.space.countFreePages() < pageCount; {
+	for c.shrinkIdleFiles(pageCount, true); pageCount > 0 && c.space.countFreePages() < pageCount; {
 		var coldest ranking
 		for _, other := range c.listDatabases() {
 			if other != d {

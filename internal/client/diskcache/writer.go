@@ -80,7 +80,7 @@ func (d *Database) allocateSlotLocked(block uint64) (isAllocated bool) {
 		}
 		pageCount = 1
 	}
-	if getSlotOffset(block)+blockSize > d.cache.maxFileSize || d.cache.space.countAvailablePages() < pageCount {
+	if getSlotOffset(block)+blockSize > d.cache.maxFileSize || d.cache.space.countAvailablePages() < pageCount || !d.mayHaveFileLocked() {
 		return false
 	}
 	if resident == nil {
@@ -172,7 +172,7 @@ func (d *Database) writePending() (err error) {
 			}
 			w.blockPool.Put(pending)
 		}
-		if w.pendingCount.Add(-int64(len(queue))); err != nil {
+		if w.pendingCount.Add(-int64(len(queue))); err != nil && d.file != nil {
 			d.cache.space.suspendGrowth(writeBackoff)
 		}
 	}()

@@ -37,6 +37,6 @@ func createDiskCache(clientConfig *config.Client, client *quorum.Client) (*diskc
 
 // warmDiskCache returns the number of the database's bytes in the disk cache.
 func (f *file) warmDiskCache() (string, error) {
-	size, err := f.database.volume.WarmDiskCache(context.Background())
+	size, err := f.database.volume.WarmDiskCache(f.getContext())
 	return fmt.Sprint(size), err
 }

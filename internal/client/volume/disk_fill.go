@@ -36,6 +36,9 @@ func (t *diskTier) StartFill(context.Context) (fillFunction, func(), error) {
 	return t.fillBlocks, func() {}, t.volume.CheckLease()
 }
 
+// HasLease implements diskcache.Source.
+func (t *diskTier) HasLease() bool { return t.volume.CheckLease() == nil }
+
 // fillBlocks stores the blocks from the memory, or else from the nodes.
 func (t *diskTier) fillBlocks(ctx context.Context, blocks []uint64) error {
 	v := t.volume
@@ -98,6 +101,9 @@ type readerSource struct {
 	manager *Manager
 	name    string
 }
+
+// HasLease implements diskcache.Source.
+func (readerSource) HasLease() bool { return false }
 
 // StartFill implements diskcache.Source.
 func (s readerSource) StartFill(ctx context.Context) (fillFunction, func(), error) {
