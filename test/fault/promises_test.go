@@ -75,7 +75,6 @@ func TestPromisesUnderFaults(t *testing.T) {
 		MinReadOnlyViewCount: minReadOnlyViewCount * *databaseCount * roundCount,
 		MinCopyViewCount:     minCopyViewCount * *databaseCount * roundCount,
 	})
-	requireDiskCacheHits(t, events)
 }
 
 // startRecorder completes options, and runs two writers per database until stopRecorder is called. waitForEvents

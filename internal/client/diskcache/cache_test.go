@@ -250,6 +250,47 @@ func TestFaultsAreCountedAndRepaired(t *testing.T) {
 	})
 }
 
+func TestLostWritesAreNotAdoptedByALaterOne(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, _ := m.startProcess(1, false)
+		o := openWarmOwner(t, cache, createDatabase("a", 8))
+		for block, fault := range []diskcachetest.Fault{diskcachetest.LostWrite, diskcachetest.NoFault} {
+			m.fault.Store(int32(fault))
+			o.updateBlocks(uint64(block))
+			require.NoError(t, o.blocks.Flush(t.Context()))
+		}
+		require.Equal(t, 1, o.countAllHits(t))
+	})
+}
+
+func TestChangeDuringAWriteInvalidatesItsSlot(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, _ := m.startProcess(1, false)
+		o := openWarmOwner(t, cache, createDatabase("a", 8))
+		m.fault.Store(int32(diskcachetest.SlowDisk))
+		o.updateBlocks(1)
+		time.Sleep(diskcache.ReadTimeout)
+		o.commit(8, []uint64{1}, false, func() {})
+		m.fault.Store(0)
+		require.NoError(t, o.blocks.Flush(t.Context()))
+		require.Equal(t, 7, o.countAllHits(t))
+	})
+}
+
+func TestIndexOmitsAHalfInstalledRecord(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, kill := m.startProcess(2, true)
+		o := openWarmOwner(t, cache, createDatabase("a", 2*extentBlockCount))
+		o.commit(2*extentBlockCount, []uint64{1}, true, func() {
+			require.NoError(t, o.blocks.Save(t.Context()))
+			kill()
+		})
+		o.history = o.history[:1] // A restore of the nodes' disks.
+		cache, _ = m.startProcess(2, true)
+		require.Equal(t, extentBlockCount, openOwner(t, cache, o.database).countAllHits(t))
+	})
+}
+
 func TestHungDiskDelaysOneRead(t *testing.T) {
 	runOnMachine(t, func(t *testing.T, m *machine) {
 		cache, _ := m.startProcess(1, true)

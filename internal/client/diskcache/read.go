@@ -78,7 +78,7 @@ func (r *Read) AddBlock(block uint64) bool {
 	return true
 }
 
-// RecordLookup counts a request that starts at block toward the heat of its extent. isMiss says that it goes to a node.
+// RecordLookup counts a block, or a run from it on, toward the heat of its extent. isMiss says that it goes to a node.
 func (d *Database) RecordLookup(block uint64, isMiss bool) {
 	c := d.cache
 	d.mutex.Lock()

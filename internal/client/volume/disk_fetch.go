@@ -12,28 +12,36 @@ const maxDiskAttemptCount = 3
 
 var errDiskOvertaken = errors.New("a write of the disk cache has overtaken the read")
 
-// findOnDiskLocked sets f.diskRead if the disk cache can save the fetch its request: it must have all missed blocks, or for a prefetch
-// all that are not in memory. The caller has held committedState.mutex since the snapshot, so the blocks have their content at f.head.
+// findOnDiskLocked sets f.diskRead if the disk cache can save the fetch its request: it must have all missed blocks, or for a prefetch all that are not in
+// memory. Of scattered blocks, any are worth reading. The caller has held committedState.mutex since the snapshot, so the blocks have their content at f.head.
 func (f *fetch) findOnDiskLocked() {
 	r := f.reader
 	// After Close, the next open may change the blocks of the namespace.
 	if r.state.disk == nil || f.mode == fetchUncached || f.mode == fetchToDisk || r.isClosed.Load() || len(f.activeChanges) == 0 {
 		return
 	}
-	database := r.state.disk.database
-	if f.mode != fetchSpeculative {
-		defer func() { database.RecordLookup(max(f.missed.First, f.blocks.First), f.diskRead == nil) }()
+	recordLookup := func(block uint64, isMiss bool) {
+		if f.mode != fetchSpeculative {
+			r.state.disk.database.RecordLookup(block, isMiss)
+		}
 	}
-	f.diskRead = database.NewRead(r.state.disk.getViewLocked())
+	f.diskRead = r.state.disk.database.NewRead(r.state.disk.getViewLocked())
 	for offset := range f.activeChanges {
 		block := f.blocks.GetBlock(offset)
 		if !f.missed.IncludesBlock(block) && r.IsCached(block) {
 			continue
 		}
-		if !f.diskRead.AddBlock(block) && f.isRequired(block) {
+		isMiss := !f.diskRead.AddBlock(block) && f.isRequired(block)
+		if f.blocks.List != nil {
+			recordLookup(block, isMiss)
+		} else if isMiss {
+			recordLookup(block, true)
 			f.releaseDiskRead()
 			return
 		}
+	}
+	if f.blocks.List == nil {
+		recordLookup(max(f.missed.First, f.blocks.First), false)
 	}
 }
 
