@@ -41,6 +41,15 @@ Three nodes on tmpfs, one of which was wiped with 1.2 GB, once idle and once bes
 
 In simulated time, with a latency that rises with every page and by itself, the rate stays between 1 and 1.35 times the guarantee (`TestMissingCopiesKeepTheGuaranteedRateIfEveryPageRaisesLatency`).
 
+**The p99 is not confirmed.** One pair of runs of `fleet run large --databases 16 --rows 230000 --rate 60 --duration 12s --fault wipe` had five nodes on tmpfs, at a load average of 150 on 32 cores:
+
+| | Three copies after | p99 healthy, and in the 12 s from the wipe, ms |
+|---|---|---|
+| 0.3.1 | 4.2 s | 93, 243 |
+| Now | 2.7 s | 52, 617 |
+
+Both miss the target of twice, and the new rule by more. If an idle machine repeats that, suspect the first share: a node's latency omits the wait for a core, so a saturated machine can look unused.
+
 On a disk that one page saturates, four in progress take nearly all of it. `guaranteed_repair_mib_per_second` is the remedy there.
 
 ## Repair during a bulk load

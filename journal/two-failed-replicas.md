@@ -30,4 +30,7 @@ A second wait was in the client. Its attempts last 1, 2 and 4 s, so one that beg
 | Killed | 3.3 | 3.2 | Within 5 |
 | Silent | 0.006 | 3.3 | 7.0 |
 
+With six real nodes and ten uncached databases, killing two nodes stopped eight databases for 2.7 to 3.0 s, without an error. Release 0.3.1 stopped eight for 10 to 15 s, with an error each.
+Pausing the two stopped none for more than 0.2 s. These are single runs on a loaded machine.
+
 If the leading monitor dies with the two nodes, its successor's election and down timeout come first.
