@@ -17,6 +17,6 @@ func TestOnlyAChangeThatEveryNodeUnderstandsHasAPassiveMember(t *testing.T) {
 		editor.SetGroup(p.startChange(row, append(row.Members[:ReplicaCount:ReplicaCount], Member{Node: 4, Joined: editor.startChange()})))
 		changed := editor.GetMap()
 		require.Equal(t, isPassive, changed.Groups[0].IsNewMemberPassive, "cluster version %d", clusterVersion)
-		require.False(t, changed.Reissue(changed.Version+1).Groups[0].IsNewMemberPassive, "in a restored map")
+		require.False(t, changed.Reissue(changed.Version + 1).Groups[0].IsNewMemberPassive, "in a restored map")
 	}
 }
