@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,23 +84,26 @@ func (n *Node) runTrial() {
 		if clock.Sleep(n.ctx, delay) != nil {
 			return
 		}
-		err := n.copyAllGroups(isCopied)
-		if err == nil {
-			break
+		if err := n.copyAllGroups(isCopied); err != nil {
+			n.options.Logger.Warn("keeping the log with the bad sector, which may have the last copy of a commit", "error", err)
+		} else if err := n.discardLockSectors(); wire.IsDiskFullError(err) {
+			n.options.Logger.Warn("disk is full: the log with the bad sector cannot be opened", "error", err)
+			clear(isCopied) // The proof must be recent.
+		} else {
+			n.options.OnFatalError(cmp.Or(err, ErrTrialFinished))
+			return
 		}
-		n.options.Logger.Warn("keeping the log with the bad sector, which may have the last copy of a commit", "error", err)
 	}
+}
+
+func (n *Node) discardLockSectors() error {
 	lockOptions := n.options.getLockOptions()
 	lockOptions.DiscardsBadSectors = true
 	locks, err := logstore.Open(n.options.FileSystem, lockDirectory, lockOptions)
-	if err == nil {
-		err = locks.Close()
-	}
 	if err != nil {
-		n.options.OnFatalError(fmt.Errorf("give up the bad sectors of the lock store: %w", err))
-	} else {
-		n.options.OnFatalError(ErrTrialFinished)
+		return fmt.Errorf("give up the bad sectors of the lock store: %w", err)
 	}
+	return locks.Close()
 }
 
 // copyAllGroups copies the logs of each of the node's groups for which isCopied, which it updates, is false.
