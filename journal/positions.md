@@ -47,3 +47,6 @@ The simulation records the position and the content of every open, commit and re
 |---|---|---|---|
 | 213 seeds with ordinary faults, deletions and bulk loads | 5,650 | 379 | 66,843 |
 | 60 seeds with restores and recoveries | 3,151 | 402 | 36,159 |
+
+With the real programs, a persistent cache of a database of 227,000 blocks fetched 299 after another owner had updated 300 rows, and 299 after a killed owner of release 0.3.1 had done so.
+After that release had stored a checkpoint it fetched all blocks, and after a plain restart none.
