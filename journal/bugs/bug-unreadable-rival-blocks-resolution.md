@@ -22,7 +22,7 @@ No further request.
 
 ## What remains
 
-The commands still refuse if every replica with a complete batch of a shard has been copied since. `TestKnownBugUnreadableRivalBesideCopiedReplicasBlocksResolution` shows it.
+The commands still refuse if every replica with a complete batch of a shard has lost its stamps since. An ordinary copy [now keeps them](../positions.md#stamps), but not one from a snapshot's files.
 
 ## Tests
 

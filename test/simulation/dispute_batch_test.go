@@ -16,7 +16,6 @@ import (
 	"github.com/pumice-fleetworks/picket/internal/protocol/commitlog"
 	"github.com/pumice-fleetworks/picket/internal/protocol/delta"
 	"github.com/pumice-fleetworks/picket/internal/protocol/wire"
-	"github.com/pumice-fleetworks/picket/test/knownbug"
 )
 
 // The checkpoint of the successful commit has written its batch, but has not reached the lock object.
@@ -92,13 +91,15 @@ func TestRegressionUnreadableRivalBlocksNoResolution(t *testing.T) {
 	})
 }
 
-// A copied replica lists all its blocks as changed, so the unreadable commit may have written any of them.
-func TestKnownBugUnreadableRivalBesideCopiedReplicasBlocksResolution(t *testing.T) {
+// A copied replica keeps the stamps, so it lists no block that only the unreadable commit can have written.
+func TestRegressionUnreadableRivalBesideCopiedReplicasBlocksNoResolution(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		process := s.startOperator()
 		defer process.Close()
-		_, commitIDs := s.disputeWithUnreadableRival(process, "CBA")
-		knownbug.ExpectFailure(t, "no commit can be selected beside an unreadable one", checkEqual(len(commitIDs), 1))
+		owner, commitIDs := s.disputeWithUnreadableRival(process, "CBA")
+		s.requireEqual("number of commits that can be selected", len(commitIDs), 1)
+		s.requireSuccess("resolve", process.ResolveConflict(s.ctx, s.model.name, commitIDs[0]))
+		s.verifyOn(memberLetters, owner)
 	})
 }
 
