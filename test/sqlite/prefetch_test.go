@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pumice-fleetworks/picket/test/harness"
@@ -130,5 +131,26 @@ func TestScanFetchesOnlyItsOwnTable(t *testing.T) {
 		counts := countColdReads(t, cluster, 0, "interleaved", scan, fmt.Sprint(8*pageCount-1))
 		require.Less(t, counts.MissCount, pageCount/20)
 		require.Less(t, counts.FetchedBlockCount, pageCount*3/2)
+	}
+}
+
+// In each case a table leaf has the rows of several entries of one index leaf: of the same key, or of other keys.
+func TestScanThroughIndexFollowsEntriesThatShareLeaves(t *testing.T) {
+	const pageSize = 16384
+	cluster := startCluster(t)
+	for _, table := range []struct {
+		database, key           string
+		valueSize, maxMissCount int
+	}{
+		{"runs", "iif(i % 600 < 40, 7, 8 + i / 40)", 800, 70},
+		{"cycles", "i % 300", 400, 25},
+	} {
+		fillDatabase(cluster, table.database, fmt.Sprint("PRAGMA page_size=", pageSize), "CREATE TABLE event(id INTEGER PRIMARY KEY, key, value)",
+			formatSeries(60000)+fmt.Sprintf("INSERT INTO event SELECT i, %s, zeroblob(%d) FROM series", table.key, table.valueSize), "CREATE INDEX by_key ON event(key)")
+		for _, order := range []string{"ASC", "DESC"} {
+			query := fmt.Sprintf("SELECT max(length(value)) FROM (SELECT value FROM event WHERE key = 7 ORDER BY id %s LIMIT -1 OFFSET 1)", order)
+			counts := countColdReads(t, cluster, 16, table.database, query, fmt.Sprint(table.valueSize))
+			assert.Less(t, counts.MissCount/(pageSize/4096), table.maxMissCount, "%s, %s", table.database, order)
+		}
 	}
 }

@@ -30,6 +30,10 @@ type indexScan struct {
 	// readCount is the length of the scan, skippedCount the number of entries that it has passed
 	// without a read, and requestedCount the number of entries after entryIndex that have a lookup.
 	readCount, skippedCount, requestedCount int
+	// adjacentCount is the number of entries that have needed no read, because their rows are in the leaf of the entry before. They are not skipped.
+	adjacentCount int
+	// recentRows are those of the last reads, newest first.
+	recentRows [minScanReadCount]rowIDRange
 	// rootIndex is the page index of the table's root, or 0 while that is unknown.
 	rootIndex uint32
 	// field is unknown unless the scan is that of a join.
@@ -52,25 +56,84 @@ func (s *indexScan) hasEntry(entryIndex int) bool {
 	return 0 <= entryIndex && entryIndex < len(s.rowIDs)
 }
 
-// continueScan advances the scan if one of its next maxScanGap entries is in rows.
+// findEntry returns the index of the nearest entry in direction that is in rows, and the number of entries
+// before it that have caused no read although they are outside the last leaf. That is maxScanGap if there is none.
+func (s *indexScan) findEntry(rows rowIDRange, direction int) (entryIndex, skippedCount int) {
+	for entryIndex = s.entryIndex + direction; direction != -s.direction && s.hasEntry(entryIndex) && skippedCount < maxScanGap; entryIndex += direction {
+		if rows.includesRowID(s.rowIDs[entryIndex]) {
+			return entryIndex, skippedCount
+		} else if !s.recentRows[0].includesRowID(s.rowIDs[entryIndex]) {
+			skippedCount++
+		}
+	}
+	return 0, maxScanGap
+}
+
+// continueScan advances the scan if it reaches an entry in rows, and skips fewer than maxScanGap others.
 func (s *indexScan) continueScan(rows rowIDRange) bool {
-	for distance := 1; distance <= maxScanGap && s.readCount > 0; distance++ {
-		for _, direction := range [...]int{1, -1} {
-			if entryIndex := s.entryIndex + direction*distance; direction != -s.direction && s.hasEntry(entryIndex) && rows.includesRowID(s.rowIDs[entryIndex]) {
-				s.entryIndex, s.direction, s.requestedCount = entryIndex, direction, max(s.requestedCount-distance, 0)
-				s.readCount++
-				s.skippedCount += distance - 1
-				return true
-			}
+	direction := 1
+	entryIndex, skippedCount := s.findEntry(rows, direction)
+	if earlierIndex, count := s.findEntry(rows, -1); count < skippedCount {
+		entryIndex, skippedCount, direction = earlierIndex, count, -1
+	}
+	if s.readCount == 0 || skippedCount == maxScanGap {
+		return false
+	}
+	distance := (entryIndex - s.entryIndex) * direction
+	s.entryIndex, s.direction, s.requestedCount = entryIndex, direction, max(s.requestedCount-distance, 0)
+	s.readCount++
+	s.skippedCount += skippedCount
+	s.adjacentCount += distance - 1 - skippedCount
+	copy(s.recentRows[1:], s.recentRows[:])
+	s.recentRows[0] = rows
+	return true
+}
+
+// realignScan moves the scan to other entries that explain both its recent leaves and rows.
+// A table leaf can have rows of many keys of one index leaf, so a scan may have started at the wrong key.
+func (s *indexScan) realignScan(rows rowIDRange) bool {
+	recentCount := min(s.readCount, len(s.recentRows))
+	if recentCount == 0 || s.field.isKnown {
+		return false
+	}
+	oldest := s.recentRows[recentCount-1]
+	for entryIndex, rowID := range s.rowIDs {
+		// All consecutive entries in oldest would give the same result.
+		if !oldest.includesRowID(rowID) || entryIndex > 0 && oldest.includesRowID(s.rowIDs[entryIndex-1]) {
+			continue
+		}
+		replayed, isMatch := newScan(s.rowIDs, entryIndex, oldest), true
+		for index := recentCount - 2; index >= 0 && isMatch; index-- {
+			isMatch = replayed.continueScan(s.recentRows[index])
+		}
+		// The next leaves of a leafCursor are those of its direction.
+		if isMatch && replayed.continueScan(rows) && (replayed.direction == s.direction || !s.hasSearchedParent) {
+			replayed.readCount, replayed.rootIndex, replayed.leafCursor = s.readCount+1, s.rootIndex, s.leafCursor
+			*s = replayed
+			return true
 		}
 	}
 	return false
 }
 
+// newScan returns a scan whose only read is that of rows, for the entry at entryIndex.
+func newScan(rowIDs []int64, entryIndex int, rows rowIDRange) indexScan {
+	return indexScan{rowIDs: rowIDs, entryIndex: entryIndex, readCount: 1, recentRows: [minScanReadCount]rowIDRange{rows}}
+}
+
+// isNearEnd reports whether fewer than maxScanGap entries remain outside the last leaf.
+func (s *indexScan) isNearEnd() bool {
+	entryIndex := s.entryIndex
+	for s.direction != 0 && s.hasEntry(entryIndex+s.direction) && s.recentRows[0].includesRowID(s.rowIDs[entryIndex+s.direction]) {
+		entryIndex += s.direction
+	}
+	return !s.hasEntry(entryIndex + s.direction*maxScanGap)
+}
+
 // startScan returns the scan of rowIDs that starts in rows. It continues previous if that has reached the end of its index leaf.
 func startScan(rowIDs []int64, rows rowIDRange, previous *indexScan) (started indexScan, isFound bool) {
-	started = indexScan{rowIDs: rowIDs, entryIndex: slices.IndexFunc(rowIDs, rows.includesRowID), readCount: 1}
-	if previous.readCount >= minScanReadCount && !previous.hasEntry(previous.entryIndex+previous.direction*maxScanGap) {
+	started = newScan(rowIDs, slices.IndexFunc(rowIDs, rows.includesRowID), rows)
+	if previous.readCount >= minScanReadCount && previous.isNearEnd() {
 		continued := *previous
 		continued.rowIDs, continued.entryIndex, continued.requestedCount = rowIDs, -1, 0
 		if continued.direction < 0 {
@@ -94,14 +157,14 @@ func (s *indexScan) startLookups(source Source, pageSize int, leafIndex uint32) 
 	} else if s.rootIndex == 0 && s.readCount >= rootFetchReadCount && bits.OnesCount(uint(s.readCount)) == 1 {
 		s.rootIndex = treeReader{limitFetches(source, s.readCount), pageSize}.findRoot(leafIndex, s.rowIDs[s.entryIndex])
 	}
-	window := min(windowGrowth*s.readCount, source.GetLookupWindow(pageSize))
+	window := min(windowGrowth*(s.readCount+s.adjacentCount), source.GetLookupWindow(pageSize))
 	if s.rootIndex == 0 || s.requestedCount > window/2 {
 		return
 	}
 	// The row IDs of two tables overlap, so a leaf of the other one can have led to its root.
 	cached := treeReader{source.PeekAt, pageSize}
 	if pageIndex := cached.findLeaf(s.rootIndex, s.rowIDs[s.entryIndex]); pageIndex != leafIndex && cached.visitPage(pageIndex, func(page) {}) {
-		s.rootIndex, s.readCount, s.skippedCount = 0, 1, 0
+		s.rootIndex, s.readCount, s.skippedCount, s.adjacentCount = 0, 1, 0, 0
 		return
 	}
 	if s.readCount >= rootFetchReadCount && !s.hasEntry(s.entryIndex+s.direction*window) {

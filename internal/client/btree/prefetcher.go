@@ -102,7 +102,7 @@ func (p *Prefetcher) advanceScans(cached treeReader, rows rowIDRange) (isFound b
 		}
 	}
 	if p.indexLeafOffset == 0 {
-		return false
+		return p.scans[0].realignScan(rows)
 	}
 	if p.failedSearchCount >= maxFailedSearchCount && p.unsearchedCount < delayedLeafCount && !p.IsScanning() {
 		p.unsearchedCount++
