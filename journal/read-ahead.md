@@ -107,3 +107,20 @@ The cost is that a scan of large pages, most of which are cached, is no longer r
 
 **Unchanged blocks.** After its stream of deltas had ended, a transaction buffered every written block, and above 4,096 of them it compared none. A write that equals the cached committed bytes is now dropped at once.
 Raising the limit by the page size would have taken 16 times the memory or spill file. A block that only SQLite has cached is still sent whole.
+
+## Entries that share table leaves
+
+Once large pages no longer fetched the whole file, a query of random rows in pages of 64 KiB had 194 misses without run-ahead, instead of 14. The wasteful scan had hidden two faults of the scans through an index:
+
+- Further entries in the leaf that a scan had just read counted as skipped, so rows that were inserted in runs ended it. They now count toward its window instead.
+- A scan started at the first entry of the index leaf whose row was in the table leaf. With large pages that is usually another key's.
+  A scan that does not predict a leaf now replays its last three leaves from each other entry, and moves to the first that explains all four.
+
+These are pages missed with `run_ahead=0`. The first two rows are ranges of four runs in each direction, and the others single runs. The first row shows the first change, and the others mostly the second.
+
+| Rows of one key | Before | After |
+|---|---|---|
+| 100 runs of 40, in pages of 16 KiB | 124 to 160 | 17 to 29 |
+| Every 300th row, in pages of 16 KiB | 41 to 53 | 8 to 9 |
+| Every 500th row, in pages of 64 KiB | 22 | 10 |
+| Random rows, in pages of 64 KiB | 194, with 63 MiB | 8, with 43 MiB. Release 0.3.1 has 14, with 96 MiB |
