@@ -168,9 +168,19 @@ func (d *Database) findSchemaKey(p *pass) (key schemaKey, isFound bool) {
 // runPass executes p, requests its missing pages and waits for them.
 func (d *Database) runPass(p *pass) {
 	defer close(p.fetched)
+	growStack(0)
 	if waitForPages := d.executePass(p); waitForPages != nil {
 		waitForPages()
 	}
+}
+
+// growStack gives a new goroutine the stack that SQLite needs, at once. Doubling it under deep calls would take a quarter of a small pass.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [24 << 10]byte
+	frame[index] = 1
+	return frame[index/2]
 }
 
 func (d *Database) executePass(p *pass) (waitForPages func()) {

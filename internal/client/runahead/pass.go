@@ -46,7 +46,6 @@ type pass struct {
 
 	header    btree.Header
 	pageCount uint32
-	scratch   []byte
 	// writtenPages has pages that the shadow has spilled from its page cache, and typesByPage the first byte of the others that a write has read.
 	writtenPages map[uint32][]byte
 	typesByPage  map[uint32]byte
@@ -91,13 +90,6 @@ func (p *pass) readHeader() (isValid bool) {
 	return pageCount < math.MaxInt32
 }
 
-func (p *pass) getScratchPage() []byte {
-	if p.scratch == nil {
-		p.scratch = make([]byte, p.header.PageSize)
-	}
-	return p.scratch
-}
-
 // readSchemaBytes waits for uncached bytes, which are a page or its start. After a failure it waits no more.
 func (p *pass) readSchemaBytes(data []byte, offset int64) (isRead bool) {
 	if isRead = p.source.PeekAt(data, offset); isRead || p.schemaFetchCount >= maxSchemaFetchCount || p.isCanceled.Load() {
@@ -140,7 +132,7 @@ func (p *pass) recordMissingPage(pageIndex uint32) {
 
 // finishExecution completes the results. If the pass has not reached the missed page, a substitute may have hidden the path to it.
 func (p *pass) finishExecution() {
-	if p.writtenPages, p.typesByPage, p.scratch = nil, nil, nil; p.isExecuting {
+	if p.writtenPages, p.typesByPage = nil, nil; p.isExecuting {
 		p.duration = time.Since(p.startTime)
 	}
 	if len(p.earlierPages) <= maxEarlierPageCount || !p.hasReachedMiss {

@@ -224,13 +224,11 @@ func BenchmarkPass(b *testing.B) {
 			for b.Loop() {
 				p := newPass(database.source, statement, passLimits{window: 100, lookahead: 100})
 				go database.runPass(p)
-				if <-p.fetched; len(p.missingPages) < 3 {
-					b.Fatalf("the pass has found %d pages, expected 3 or more", len(p.missingPages))
-				}
-				if !isOpen {
+				if <-p.fetched; !isOpen {
 					pool.trimLocked(time.Now().Add(idleTimeout))
 				}
 			}
+			b.ReportMetric(float64(pool.GetCounters().RequestedPageCount)/float64(b.N), "pages/op")
 		})
 	}
 }

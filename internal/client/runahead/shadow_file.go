@@ -48,12 +48,13 @@ func (shadowVFS) FullPathname(name string) (string, error)    { return name, nil
 type shadowFile struct {
 	pass        *pass // Nil between passes.
 	substitutes btree.Substitutes
+	scratch     []byte // One page.
 	// changeCounter differs in each pass, also after a commit of the shadow, so that SQLite discards its page cache.
 	changeCounter uint32
 }
 
 func (f *shadowFile) startPass(p *pass, treesByRoot map[uint32]btree.Tree) {
-	f.pass = p
+	f.pass, f.scratch = p, slices.Grow(f.scratch[:0], p.header.PageSize)[:p.header.PageSize]
 	f.changeCounter += 1 << 8
 	f.substitutes.Reset(p.header, p.pageCount, treesByRoot)
 }
@@ -72,7 +73,7 @@ func (f *shadowFile) ReadAt(data []byte, offset int64) (int, error) {
 	case pageIndex == 0:
 		return len(data), f.readFirstPage(data, offset)
 	case int64(len(data)) != pageSize: // SQLite reads an overflow page directly into a value.
-		content := p.getScratchPage()
+		content := f.scratch
 		err := f.readPage(content, pageIndex)
 		return copy(data, content[offset%pageSize:]), err
 	default:
@@ -108,7 +109,7 @@ func (f *shadowFile) readPage(content []byte, pageIndex uint32) error {
 
 // readFirstPage shows a file in a rollback mode, with the pages of the substitutes, and with a schema that never changes.
 func (f *shadowFile) readFirstPage(data []byte, offset int64) error {
-	content := f.pass.getScratchPage()
+	content := f.scratch
 	if !f.pass.readSchemaBytes(content[:min(max(int(offset)+len(data), headerSize), len(content))], 0) {
 		return sqlite3.IOERR_READ
 	}
