@@ -97,6 +97,15 @@ func TestPredictor(t *testing.T) {
 		}
 		assert.Len(t, pool.idle, 1, "databases with one schema share a shadow")
 	})
+	runWithoutClock(t, "random keys", func(t *testing.T, pool *Pool) {
+		a := openApplication(t, pool, newModelCache(content).cacheInteriorPages())
+		statement := Statement{SQL: "INSERT INTO purchase(token, customer) VALUES (hex(randomblob(9)), 1 + abs(random() % 4999)), (hex(randomblob(9)), 4000)", IsWrite: true}
+		a.predictor.FetchBeforeLock(statement)
+		fetchCount := a.cache.fetchCount
+		a.predictor.FetchBeforeLock(statement)
+		assert.Positive(t, fetchCount)
+		assert.Equal(t, fetchCount, a.cache.fetchCount)
+	})
 	for name, test := range map[string]struct {
 		sql     string
 		latency time.Duration

@@ -2,6 +2,7 @@ package runahead
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,6 +28,7 @@ const (
 	maxStatementCount = 32
 	// maxDefinitionCount bounds the functions and modules that one statement can add to a shadow.
 	maxDefinitionCount = 16
+	maxRandomBlobSize  = 64 << 10
 )
 
 // The shadow's commits and spills are discarded, so it needs no journal, and its memory does not grow with a statement's writes.
@@ -54,6 +56,7 @@ type shadow struct {
 	file        *shadowFile
 	treesByRoot map[uint32]btree.Tree
 	statements  map[string]*sqlite3.Stmt
+	randomCount uint32
 	// size is an estimate of the resident memory, which never shrinks.
 	size, schemaSize int
 	releaseTime      time.Time
@@ -69,6 +72,7 @@ func (s *shadow) runPass(p *pass) (isReusable bool, err error) {
 	}
 	s.file.startPass(p, s.treesByRoot)
 	s.connection.SetInterrupt(p)
+	s.randomCount = 0
 	err = s.runStatement(p)
 	s.size = max(s.size, baseShadowSize+s.schemaSize+min(2*p.readCount*p.header.PageSize, maxShadowSize))
 	s.file.pass = nil
@@ -94,10 +98,26 @@ func (s *shadow) open(p *pass) (err error) {
 			return err
 		}
 	}
-	if err := errors.Join(s.connection.AnyCollationNeeded(), s.connection.Exec(shadowSettings)); err != nil {
+	if err := errors.Join(s.connection.AnyCollationNeeded(), s.replaceRandomFunctions(), s.connection.Exec(shadowSettings)); err != nil {
 		return err
 	}
 	return s.loadTrees()
+}
+
+// replaceRandomFunctions makes them count from 1 in each pass. The application's values are unpredictable, and these keep
+// all such keys in the same few pages, instead of requesting new ones in every pass.
+func (s *shadow) replaceRandomFunctions() error {
+	return errors.Join(
+		s.connection.CreateFunction("random", 0, sqlite3.INNOCUOUS, func(result sqlite3.Context, _ ...sqlite3.Value) {
+			s.randomCount++
+			result.ResultInt64(int64(s.randomCount))
+		}),
+		s.connection.CreateFunction("randomblob", 1, sqlite3.INNOCUOUS, func(result sqlite3.Context, arguments ...sqlite3.Value) {
+			s.randomCount++
+			size := min(max(arguments[0].Int64(), 1), maxRandomBlobSize)
+			value := binary.BigEndian.AppendUint32(make([]byte, size, size+4), s.randomCount)
+			result.ResultBlob(value[4:])
+		}))
 }
 
 func (s *shadow) loadTrees() error {
