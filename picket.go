@@ -5,7 +5,7 @@
 //
 // The data source name is a database name, taken literally up to the first '?',
 // or a "file:" URI with a percent-encoded name. Its parameters are config,
-// group_commit, lock_timeout, owner_address, reacquire, share, takeover, and those of SQLite and mattn/go-sqlite3.
+// group_commit, lock_timeout, owner_address, reacquire, run_ahead, share, takeover, and those of SQLite and mattn/go-sqlite3.
 //
 // The process owns a database while it has a connection to it that is not
 // read-only. Close the sql.DB before exiting, or the next owner has to wait for

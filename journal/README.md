@@ -82,6 +82,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [A private WAL index for each connection](private-wal-index.md)
 - [Review of the purge, the erasure and the watermark](purge-and-watermark-review.md)
 - [Read-ahead along trees and joins](read-ahead.md)
+- [Run-ahead on a private SQLite](run-ahead.md)
 - [Readers without a lease](readers.md)
 - [Reopening a connection](reopen.md)
 - [Rebuilds on all nodes, at a rate from feedback](rebuilds.md)

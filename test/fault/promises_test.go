@@ -73,6 +73,7 @@ func TestPromisesUnderFaults(t *testing.T) {
 		MinCommitCount:       minCommitCount * *databaseCount * roundCount,
 		MinTakeoverCount:     minTakeoverCount * *databaseCount * roundCount,
 		MinReadOnlyViewCount: minReadOnlyViewCount * *databaseCount * roundCount,
+		MinRunAheadPassCount: 1,
 		MinCopyViewCount:     minCopyViewCount * *databaseCount * roundCount,
 	})
 }

@@ -49,6 +49,8 @@ type Options struct {
 	MinSettlementCount, MinHandoverCount, MinReadOnlyViewCount, MinCopyViewCount int
 	// MinEvictionCount applies to the successful evictions and suspensions.
 	MinEvictionCount int
+	// MinRunAheadPassCount applies to the ownership with the most passes.
+	MinRunAheadPassCount int
 }
 
 // Violation is evidence that a rule does not hold.
@@ -134,6 +136,7 @@ func (c *checker) checkTraffic() {
 		{"settlements", summary.SettlementCount, c.MinSettlementCount},
 		{"handovers", summary.HandoverCount, c.MinHandoverCount},
 		{"evictions", summary.EvictionCount, c.MinEvictionCount},
+		{"passes of run-ahead", summary.MaxRunAheadPassCount, c.MinRunAheadPassCount},
 		{"reads with mode=ro", summary.ReadOnlyViewCount, c.MinReadOnlyViewCount},
 		{"reads of a snapshot or a clone", summary.CopyViewCount, c.MinCopyViewCount},
 		{"WAL commits", summary.WALCommitCount, 1},

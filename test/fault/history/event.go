@@ -110,6 +110,8 @@ type Event struct {
 	Cause string `json:"cause,omitempty"`
 	// LogGroup is the group of the next record, if the operation has read the status. After an Open it is the home group.
 	LogGroup *uint32 `json:"log_group,omitempty"`
+	// RunAheadPassCount is that of the database so far, if the operation has read the status.
+	RunAheadPassCount int `json:"run_ahead_passes,omitempty"`
 	// Transaction is the ID that a transaction wrote or a read returned. An empty database has 0.
 	Transaction int64 `json:"transaction,omitempty"`
 	// Parent is the ID that the session of a transaction last read or committed.

@@ -23,12 +23,15 @@ type Summary struct {
 	MoveCount, RepeatedMoveCount, MovedTakeoverCount int
 	// SettlementCount counts the unknown outcomes after which a session has continued.
 	SettlementCount, HandoverCount, EvictionCount int
+	// MaxRunAheadPassCount is the most passes that one ownership has reported.
+	MaxRunAheadPassCount int
 	// These count successful views. A copy is a snapshot or a clone.
 	ReadOnlyViewCount, CopyViewCount int
 	DeletedViewCount                 int
 }
 
 func (s *Summary) addEvent(event *Event) {
+	s.MaxRunAheadPassCount = max(s.MaxRunAheadPassCount, event.RunAheadPassCount)
 	switch {
 	case event.Kind == Kill:
 		s.KillCount++

@@ -1,0 +1,67 @@
+# Run-ahead on a private SQLite
+
+## The problem
+
+SQLite reads one page at a time, so each uncached page is a round trip, and a writer waits for it under the write lock. An insert with two random indexes
+had 2.2 misses, and a delete of 1,000 rows 1,800. [The B-tree rules](read-ahead.md) each cover one shape of statement, and every release found new shapes.
+So the statement itself now finds its pages: it runs on a *shadow* connection that gets a substitute for each missing page.
+
+All times below are from a machine with 32 cores and a load average of 50 to 200, through a proxy that adds 2 ms. A round trip then took 4 to 9 ms. The counts are reliable.
+
+## Which SQLite
+
+| | The host's, in C (a prototype) | ncruces/go-sqlite3 0.39.1, translated to Go |
+|---|---|---|
+| Pass of an indexed insert | 21-28 µs | 24 µs (`BenchmarkPass`). It was 37 µs until the goroutine's stack grew in one step |
+| Open, with a small schema | 0.5 ms | 1.0 ms. Nothing runs before the first miss |
+| Memory | No limit, and part of the host's heap limit | At most 8 MiB each. 133 shadows with different schemas took 43 MB, and 1.1 GB of address space. Equal schemas share shadows |
+| Invented pages | The host runs its corruption paths, and logs the errors with the SQL | Each access is bounds-checked, and a panic only discards the shadow |
+| In the agent | No | Yes |
+| `libpicket.so` | | 15.1 to 26.9 MB, unstripped |
+| Build | | About 40 s on one core, with or without `-race`. The build cache keeps it, so patched builds pay nothing |
+| Query plans | The host's | Those of SQLite 3.55 |
+
+The private one costs no more per pass, so the other was not built into Picket. Its real price is the last row: with SQLite 3.40 as the host, one recursive query
+seems to get another plan, because its passes scan a table. It kept 147 misses where the prototype had 9. modernc.org/sqlite was not tried, since it uses raw pointers and has no memory limit.
+
+## Results
+
+Cache misses, each a round trip that the statement waits for. The large statements start with an empty cache of 64 MiB.
+
+| Statement | `run_ahead=0` | Default |
+|---|---|---|
+| Insert with two random indexes | 2.02 | 1.13 |
+| With three | 3.08 | 1.19 |
+| That with two and an update, after `BEGIN IMMEDIATE` | 3.01 | 2.13 |
+| Update by key; query by a unique index | 0.98; 1.98 | 0.99; 1.99, with one pass in 600 executions |
+| Autocommit insert in a pool of 8 with group commit | 1.83, and 95 commits/s | 0.004, plus 1.10 waits before the lock, and 296 commits/s |
+| Delete of 1,000 rows with two indexes | 1,753 | 9 |
+| Foreign key cascade; trigger | 658; 705 | 9; 9 |
+| WITHOUT ROWID table with overflow pages | 2,056 | 10 |
+| Join through an inner index; with GROUP BY | 722; 769 | 17; 12 |
+| INSERT from a query | 164 | 10 |
+| FTS5 match; R\*Tree join | 85; 80 | 18; 35 |
+| A cursor that is abandoned after one row | 8, and 8 pages | 4, and 63 pages |
+| Rows of a temporary table, or uncommitted ones | 269; 200 | 269; 209 |
+
+## Decisions
+
+- **The pass runs beside the read of the missed page.** That read keeps its path, errors and timeouts, and a useless pass delays it by one miss at most.
+- **A pass requests only what follows the missed page.** Evicted pages before it just get substitutes. The prototype stopped there, and failed for statements larger than the cache.
+  Such a statement now gains until its replay costs more than the misses. 500 deletes with a budget of 10 MiB take 0.10 misses for each row instead of 1.98.
+- **The shadow commits and spills, and its file discards the leaves.** That bounds its memory. At first it discarded all pages, and SQLite found a split tree corrupt: 284 misses for the INSERT from a query.
+- **NOT NULL columns get 0 or an empty value.** Removing the constraint from the schema's text would break `IS NOT NULL` in an index.
+- **The first and last leaf of a table have 16 row IDs.** A range of a million made them synthetic subtrees, which SQLite cannot rebalance with their siblings, so range deletes ended at once.
+- **`random()` counts from 1.** A key from SQL's own randomness is unpredictable, and each pass before the lock requested another wrong page.
+- **The glue searches SQLite's list of statements, with a budget** of 16 visits for each miss, and 1,024 for a useful one. A trace callback would find the statement at once,
+  but it costs every statement, and edits private state. With thousands of prepared statements, only a share of the small ones is predicted.
+- **`btree/join.go` stays.** Each pass starts again, so its time is quadratic, and it cannot start at a page that the statement has read before. With a budget of 16 MiB, a join of 10,000 rows had
+  1,399 misses with that file alone, 907 with both and 594 with run-ahead alone. One of 40,000 rows took 26 s with both, and had not ended after 40 s with run-ahead alone.
+
+## What remains
+
+- A missing node of an R\*Tree ends a pass. So does FTS5's own missing data.
+- SQLite hides the bound values during a nested statement, so a query of FTS5 with parameters is predicted only after a miss outside that.
+- If SQLite 3.55 does not find the entry that it deletes from an index on an expression, it searches the whole index. Such deletes and updates waste their passes, and back off.
+- A Go program that uses ncruces/go-sqlite3 itself shares that package's `AutoExtension` and `ConfigLog` with the shadows.
+- `PRAGMA integrity_check` is not run. The prototype gained nothing for it.
