@@ -101,6 +101,7 @@ func (f *file) checkLease() error {
 func (f *file) getFailure() error { return cmp.Or(f.database.GetFailure(), f.failure) }
 
 func (f *file) close() error {
+	f.endRunAhead()
 	if f.wal != nil { // The glue has reopened the file.
 		f.closeWAL()
 	}
@@ -389,7 +390,7 @@ func (f *file) runPragma(name string) (string, error) {
 	case "picket_metrics":
 		return FormatMetrics(), nil
 	case "picket_status":
-		f.recordPredictedReads(f.state.History.PrefetchedBlocks[:f.state.History.PrefetchedCount])
+		f.recordPredictedReads()
 		return encodeStatus(databaseStatus{f.database.volume.GetStatus(), f.database.getRunAhead().GetCounters()})
 	default:
 		return "", fmt.Errorf("unknown PRAGMA %s, expected picket_status, picket_metrics, picket_drop_cache, picket_warm_cache, picket_check_connection, picket_read_failure_count or picket_last_error", name)

@@ -49,7 +49,7 @@ func (f *file) reportReads() {
 		f.prefetcher.RecordIndexLeaf(history.IndexLeafOffset, int(max(history.PageSize, engineabi.MinPageSize)))
 	}
 	blocks := history.PrefetchedBlocks[:history.PrefetchedCount]
-	f.recordPredictedReads(blocks)
+	f.recordPredictedReads()
 	if history.DeferredCount = f.database.reportPrefetchedReads(blocks); f.prefetcher.IsScanning() {
 		history.DeferredCount = 0
 		for _, block := range blocks {

@@ -51,13 +51,21 @@ func (f *file) readBesidePass(data []byte, offset int64) error {
 	return err
 }
 
-// recordPredictedReads takes the prefetched blocks that the glue has read.
-func (f *file) recordPredictedReads(blocks []uint32) {
+// endRunAhead precedes the close of the file.
+func (f *file) endRunAhead() {
+	if f.predictor != nil {
+		f.recordPredictedReads()
+		f.predictor.Close()
+	}
+}
+
+// recordPredictedReads passes on the prefetched blocks in the glue's history. It may be repeated.
+func (f *file) recordPredictedReads() {
 	if f.predictor == nil {
 		return
 	}
 	pageSize := min(max(f.state.History.PageSize, engineabi.MinPageSize), engineabi.BlockSize)
-	for _, block := range blocks {
+	for _, block := range f.state.History.PrefetchedBlocks[:f.state.History.PrefetchedCount] {
 		for offset := int64(0); offset < engineabi.BlockSize; offset += pageSize {
 			f.predictor.RecordRead(int64(block)*engineabi.BlockSize + offset)
 		}

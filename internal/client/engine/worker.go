@@ -67,6 +67,7 @@ func (w *Worker) ServeCall(c Call) (Reply, error) {
 	}
 	f := w.session.files.getValue(c.Handle)
 	if c.Operation == engineabi.OpClose {
+		f.endRunAhead()
 		f.abortTransaction()
 		f.database.removeConnection(f)
 		w.removeFile(c.Handle, f, !c.getFlag())

@@ -20,6 +20,8 @@ const (
 	costFactor, minPassCost, expansionCost = 3, 20 * time.Microsecond, 10 * time.Nanosecond
 	// unusedPageCost is the CPU time of a wrong prediction, in the client and a node.
 	unusedPageCost = 20 * time.Microsecond
+	// minSkipDuration is the least time that a skipped occasion stands for.
+	minSkipDuration = time.Millisecond
 	// A shape keeps the savings of its executions for up to maxCreditCount useless ones. It backs off after toleratedLossCount further ones.
 	maxCreditCount, toleratedLossCount = 16, 2
 )
@@ -65,6 +67,8 @@ func (c *counters) getValues() Counters {
 type shapeHistory struct {
 	credit    time.Duration
 	lossCount int
+	// nextPassTime lets the backoff outlast a connection, whose glue counts the skips.
+	nextPassTime time.Time
 }
 
 // Database is what the connections to one database share. It is safe for concurrent use.
@@ -121,15 +125,24 @@ func (d *Database) recordExecution(shape uint32, savedTime, cost time.Duration) 
 	if history.credit = min(history.credit+savedTime-cost, maxCreditCount*cost); history.credit >= 0 {
 		history.lossCount = 0
 	} else {
-		history = shapeHistory{lossCount: history.lossCount + 1}
+		history.credit, history.lossCount = 0, history.lossCount+1
 	}
 	d.histories[shape] = history
 }
 
-func (d *Database) countShapeSkips(shape uint32) int {
+// checkShape returns the occasions to skip after this one, and whether this one may have passes.
+func (d *Database) checkShape(shape uint32) (skipCount int, mayRunPass bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return computeBackoff(d.histories[shape].lossCount - toleratedLossCount)
+	history := d.histories[shape]
+	if skipCount = computeBackoff(history.lossCount - toleratedLossCount); skipCount == 0 {
+		return 0, true
+	}
+	if now := time.Now(); !now.Before(history.nextPassTime) {
+		history.nextPassTime, mayRunPass = now.Add(time.Duration(skipCount)*minSkipDuration), true
+		d.histories[shape] = history
+	}
+	return skipCount, mayRunPass
 }
 
 // computeBackoff returns the number of misses to skip, which doubles with each loss.

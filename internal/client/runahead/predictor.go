@@ -88,11 +88,14 @@ func (p *Predictor) HandleMiss(statement Statement, offset int64, missCount int)
 	if skipCount := p.judgeLastPass(); skipCount > 0 {
 		return skipCount
 	}
-	p.missedPass = p.startPass(offset)
+	mayRunPass := true
 	if p.missCount+p.usedCount < engineabi.LongExecutionMissCount {
-		return p.database.countShapeSkips(p.statement.Shape)
+		skipCount, mayRunPass = p.database.checkShape(p.statement.Shape)
 	}
-	return 0
+	if mayRunPass {
+		p.missedPass = p.startPass(offset)
+	}
+	return skipCount
 }
 
 // IsAwaitingRead reports whether the next read needs FinishRead.
@@ -112,7 +115,8 @@ func (p *Predictor) FetchBeforeLock(statement Statement) (skipCount int) {
 		return engineabi.MaxSkipCount
 	}
 	p.startExecution(statement)
-	for range maxLockFreePassCount {
+	skipCount, mayRunPass := p.database.checkShape(statement.Shape)
+	for passIndex := 0; mayRunPass && passIndex < maxLockFreePassCount; passIndex++ {
 		current := p.startPass(0)
 		if current == nil || !waitForClose(current.executed, lockFreeTimeout) {
 			break
@@ -131,7 +135,7 @@ func (p *Predictor) FetchBeforeLock(statement Statement) (skipCount int) {
 			p.database.recordMissLatency(time.Since(startTime))
 		}
 	}
-	return p.database.countShapeSkips(statement.Shape)
+	return skipCount
 }
 
 // RecordRead takes a read that may be the first one of a prefetched page.
@@ -145,7 +149,7 @@ func (p *Predictor) RecordRead(offset int64) {
 	}
 }
 
-// Close ends the running pass soon.
+// Close records the last execution, and cancels its pass.
 func (p *Predictor) Close() { p.startExecution(Statement{}) }
 
 func (p *Predictor) hasRequested(offset int64) (isRequested bool) {

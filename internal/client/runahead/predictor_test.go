@@ -40,10 +40,16 @@ func runWithoutClock(t *testing.T, name string, test func(t *testing.T, pool *Po
 			test(t, pool)
 			time.Sleep(2 * idleTimeout)
 			synctest.Wait()
-			assert.Empty(t, pool.idle)
+			assert.Zero(t, countIdleShadows(pool))
 			assert.Zero(t, pool.idleSize+pool.runningCount)
 		})
 	})
+}
+
+func countIdleShadows(pool *Pool) int {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return len(pool.idle)
 }
 
 func TestPredictor(t *testing.T) {
@@ -95,7 +101,7 @@ func TestPredictor(t *testing.T) {
 			require.NoError(t, a.finishStatement(statement))
 			assert.Zero(t, a.missCount, sql)
 		}
-		assert.Len(t, pool.idle, 1, "databases with one schema share a shadow")
+		assert.Equal(t, 1, countIdleShadows(pool), "databases with one schema share a shadow")
 	})
 	runWithoutClock(t, "random keys", func(t *testing.T, pool *Pool) {
 		a := openApplication(t, pool, newModelCache(content).cacheInteriorPages())
@@ -122,6 +128,16 @@ func TestPredictor(t *testing.T) {
 			assert.Less(t, pool.GetCounters().PassCount, uint64(15))
 		})
 	}
+	runWithoutClock(t, "backoff across connections", func(t *testing.T, pool *Pool) {
+		a := openApplication(t, pool, newModelCache(content).cacheInteriorPages())
+		for index := range 100 {
+			a.runStatement("SELECT body FROM purchase WHERE id = ?", index*20)
+			a.predictor.Close()
+			a.predictor, a.skipCount = a.predictor.database.NewPredictor(), 0
+			time.Sleep(time.Millisecond)
+		}
+		assert.Less(t, pool.GetCounters().PassCount, uint64(15))
+	})
 	runWithoutClock(t, "wrong predictions", func(t *testing.T, pool *Pool) {
 		a := openApplication(t, pool, newModelCache(content).cacheInteriorPages())
 		statement := a.prepareStatement("SELECT max(body) FROM customer WHERE region = 7")
