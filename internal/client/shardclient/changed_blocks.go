@@ -65,6 +65,9 @@ func (l changeListing) readPage(ctx context.Context, request wire.ListChangedBlo
 	var source placement.NodeID
 	err = l.retry(ctx, func(ctx context.Context, view *cluster.View) (err error) {
 		page, source, err = l.askReplicas(ctx, view, l.listNodes(view), request)
+		if errors.Is(err, wire.StatusPinLost) {
+			return cluster.MarkPermanent(fmt.Errorf("%w: %w", ErrPinLost, err)) // Only the reader's next transaction pins the shard again.
+		}
 		return err
 	})
 	if err != nil {
