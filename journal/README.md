@@ -43,6 +43,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [Erasing deleted rows](erasure.md)
 - [An event loop for the extension](event-loop.md)
 - [A commit that completes in a callback](commit-callbacks.md)
+- [Moving, evicting and suspending a database](eviction.md)
 - [The fault check on real processes](fault-check.md)
 - [Leases and fencing](fencing.md)
 - [Ten minutes of load and faults on the quarter](fleet-plans.md)

@@ -65,5 +65,8 @@ A router then needs only a certificate for its prefix, and not `admin.json`. The
 It checks `--if-user-version` without the lease first, so a repeated migration disturbs only the owners that still need it. It checks again in the transaction.
 An authorizer refuses `COMMIT`, which would store half of a script. Its release reserves the database for the previous owner's address, because another server's open would otherwise win against an owner that only polls.
 
+With three commands at once, 2 of 24 runs gave an owner with `reacquire=1` an `SQLITE_IOERR`. Only the start of a transaction could reopen the file, and a handover between that and the first lock failed it.
+That check, and a reopen that is overtaken by the next handover, now give `SQLITE_BUSY`, after which SQLite starts again. The command itself never hands over.
+
 ## Measurements
 

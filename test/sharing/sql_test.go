@@ -32,14 +32,20 @@ func TestSQLCommandOnlyDelaysOwner(t *testing.T) {
 			}
 			return err
 		})
+		var commands errgroup.Group
 		for index := range commandCount {
-			cluster.MustRunPicket("sql", name, fmt.Sprintf("%s; ALTER TABLE counter ADD COLUMN added_%d", increment, index))
+			commands.Go(func() error {
+				_, err := cluster.RunPicket("sql", name, fmt.Sprintf("%s; ALTER TABLE counter ADD COLUMN added_%d", increment, index))
+				return err
+			})
 		}
+		require.NoError(t, commands.Wait())
 		stopCommits()
 		require.NoError(t, commits.Wait())
 		owner.ExpectOutput("SELECT value FROM counter", fmt.Sprint(commitCount+commandCount))
 
 		cluster.MustRunPicket("sql", name, increment)
+		cluster.MustRunPicket("sql", name, "SELECT 1") // This one finds the reservation of the previous one.
 		expectError(t, start("lock_timeout=0"), sqlclient.CodeBusy, "owner:80", "SELECT value FROM counter")
 		owner.MustExecute("BEGIN", increment)
 		require.Equal(t, fmt.Sprintln(commitCount+commandCount+1), string(cluster.MustRunPicket("sql", name, "--read-only", "SELECT value FROM counter")))

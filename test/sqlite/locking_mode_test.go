@@ -1,6 +1,7 @@
 package sqlite_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -169,6 +170,14 @@ func TestHandoverFailsNoTransactionAfterItsFirstRead(t *testing.T) {
 		requester, result := openPool(t, cluster, journalMode+"?takeover=1"), make(chan error, 1)
 		go func() { result <- requester.Ping() }()
 		owner.expectCode(t, sqlclient.CodeIOError, "PRAGMA picket_await_attempt", "BEGIN", countItems)
+		require.NoError(t, <-result)
+
+		name := journalMode + "-reacquired"
+		owner = executor(cluster.StartClientWithOptions(harness.ClientOptions{Interface: harness.Driver, Database: name + "?reacquire=1", ProgramPath: programPath}).Execute)
+		owner.expectOutput(t, "0", "PRAGMA journal_mode="+journalMode, "PRAGMA busy_timeout=60000", createItems, countItems)
+		requester = openPool(t, cluster, name+"?takeover=1")
+		go func() { result <- errors.Join(requester.Ping(), requester.Close()) }()
+		owner.expectOutput(t, "0", "PRAGMA picket_await_attempt", "BEGIN", countItems)
 		require.NoError(t, <-result)
 	})
 }

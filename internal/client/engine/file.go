@@ -47,6 +47,9 @@ func getRefusal(mode engineabi.CommitMode) error {
 //
 // In the rollback modes, writes accumulate in a volume transaction. sqlitevfs/commit.c decides when that is committed.
 type file struct {
+	// allowsReacquisition is set by reacquire=1.
+	allowsReacquisition bool
+
 	database     *Database
 	state        engineabi.FileState
 	transaction  *volume.Transaction  // Nil unless there are uncommitted writes.

@@ -102,7 +102,9 @@ var handlers = [engineabi.OperationCount]handler{
 		}
 		return err
 	}),
-	engineabi.OpCheckHandover: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error { return f.database.checkHandover() }),
+	engineabi.OpCheckHandover: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error {
+		return deferTakeover(f.database.checkHandover(), f.allowsReacquisition)
+	}),
 	engineabi.OpInvalidateCache: handleFile(engineabi.SQLiteIOErrLock, func(f *file, _ Call) error {
 		f.isCacheStale = true
 		return nil

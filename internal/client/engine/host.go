@@ -28,6 +28,6 @@ func BecomeAgent(claims ClaimStore, lineageFile *os.File) error {
 // isAdministrative is set by BecomeAdministrative.
 var isAdministrative bool
 
-// BecomeAdministrative makes the process a command, which may open suspended and reserved databases, and leaves the disk cache to the applications.
+// BecomeAdministrative makes the process a command, which may open suspended and reserved databases, never hands over, and leaves the disk cache to the applications.
 // It must precede every open.
 func BecomeAdministrative() { isAdministrative = true }

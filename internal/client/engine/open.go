@@ -81,7 +81,7 @@ func (s *Session) openNewFile(c Call) (*file, error) {
 
 // createFile takes over the reference to database. sharedState is nil except for a worker.
 func createFile(database *Database, request OpenRequest, sharedState *engineabi.FileState) (f *file, err error) {
-	f = &file{database: database, sharedState: sharedState}
+	f = &file{database: database, sharedState: sharedState, allowsReacquisition: request.allowsReacquisition()}
 	f.state.UsesGroupCommit = request.Parameters.Get(groupCommitParameter) == "1" && !database.isReader
 	f.state.UsesRunAhead = request.Parameters.Get(runAheadParameter) != "0"
 	if sharedState != nil {

@@ -137,6 +137,9 @@ func (r *registry) acquireDatabase(ctx context.Context, request OpenRequest) (*D
 		}
 		if isNew {
 			options.NotifyHandoverRequest, options.NotifyFailure = database.notifyHandoverRequest, database.notifyLeaseFailure
+			if isAdministrative {
+				options.NotifyHandoverRequest = nil // A handover could precede the command's only transaction.
+			}
 			options.FinishesRecovery = host.IsAgent // A barrier outside the lineage would count as another server's.
 			database.openVolume(ctx, func() (*volume.Volume, error) {
 				if r.isExiting.Load() && !request.isInDestructor { // Otherwise closeDatabases finds database.

@@ -141,11 +141,20 @@ func (d *Database) checkSameDatabase(previous engineabi.Ownership) error {
 	return nil
 }
 
+// deferTakeover makes a connection with reacquire=1 wait for a database that it loses before its transaction has read. Its next attempt reopens the file.
+func deferTakeover(err error, allowsReacquisition bool) error {
+	if allowsReacquisition && errors.Is(err, quorum.ErrTakenOver) {
+		return fmt.Errorf("%w: %s", errBusy, err.Error())
+	}
+	return err
+}
+
 // reopenFile serves an OpOpen with OpenAgain.
-func (s *Session) reopenFile(c Call) (*file, error) {
+func (s *Session) reopenFile(c Call) (_ *file, err error) {
 	var previous engineabi.Ownership
 	c.Payload = c.Payload[copy(unsafe.Slice((*byte)(unsafe.Pointer(&previous)), unsafe.Sizeof(previous)), c.Payload):]
 	request := s.decodeOpenRequest(c)
+	defer func() { err = deferTakeover(err, request.allowsReacquisition()) }()
 	if s.worker == nil {
 		request.manager = s.files.getValue(c.Handle).database.key.manager
 	}

@@ -107,12 +107,15 @@ func (l *Lease) ReserveFor(address string) { l.updateState(func(s *state) { s.ne
 // HasNextAddress reports whether ReserveFor has named an address.
 func (l *Lease) HasNextAddress() bool { return l.state.Load().nextAddress != "" }
 
-// GetReleasingAddress returns the address of the owner that has released the lease after this open's request, or "".
-func (w *Watcher) GetReleasingAddress() string {
-	if w.handover.token == 0 || !w.lastLock.IsReleased {
+// GetDisplacedAddress returns the address of the owner that has released the lease after this open's request, or for which it was reserved, or "".
+func (w *Watcher) GetDisplacedAddress() string {
+	if reserved := w.lastState.MoveReservation; reserved.Epoch >= w.lastState.Lock.Epoch {
+		return reserved.Owner.Address
+	}
+	if w.handover.token == 0 || !w.lastState.Lock.IsReleased {
 		return ""
 	}
-	return w.lastLock.Owner.Address
+	return w.lastState.Lock.Owner.Address
 }
 
 // CheckNotSuspended refuses an application if last, the end of the log or the latest position on a majority of the home group, is suspended.

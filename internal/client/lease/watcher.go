@@ -50,8 +50,8 @@ type Watcher struct {
 	// delay doubles with each pause.
 	delay    time.Duration
 	handover handoverRequest
-	// lastLock is the most recent lock in the latest probes of a majority.
-	lastLock wire.Lock
+	// lastState merges the latest probes that a majority has answered.
+	lastState wire.LockState
 	// evictionTimes has, by token, the time from which EvictOwner evicts each owner that it has selected.
 	evictionTimes map[uint64]time.Time
 }
@@ -74,9 +74,8 @@ func (w *Watcher) probeOwner(ctx context.Context, l *Lease, view *cluster.View) 
 	}
 	// Only a majority is sure to have the end of a suspension.
 	if states := ListStates(probes.Successes, probes.Failures); len(states) >= majority {
-		merged := MergeStates(states)
-		w.lastLock = merged.Lock
-		if refusal := l.CheckNotSuspended(merged.Last); refusal != nil {
+		w.lastState = MergeStates(states)
+		if refusal := l.CheckNotSuspended(w.lastState.Last); refusal != nil {
 			return nil, cluster.MarkPermanent(refusal)
 		}
 	}

@@ -35,7 +35,7 @@ type OpenOptions struct {
 	// EvictsOwner, unless it is nil, implies RequestsHandover, but only for the owners for which it is true. It evicts one that has not released
 	// the lease after timing.EvictionDelay. Open wraps ErrOwnerSpared for any other. Without a LockTimeout it allows for a restart of the members.
 	EvictsOwner func(wire.Owner) bool
-	// ReturnsLease makes the session's Close reserve the database for the address of the owner that has handed it over.
+	// ReturnsLease makes the session's Close reserve the database for the address of the owner that has handed it over, or for which it was reserved.
 	ReturnsLease bool
 	// Suspension, unless it is nil, is the wire.Position.IsSuspended that an administrative open commits after its barrier.
 	Suspension *bool
@@ -130,7 +130,7 @@ func (c *Client) contendForLease(ctx context.Context, name string, options OpenO
 			recovery, err := session.recoverDatabase(recoveryContext, grant, progress, options)
 			if err == nil {
 				if options.ReturnsLease {
-					session.ReserveFor(watcher.GetReleasingAddress())
+					session.ReserveFor(watcher.GetDisplacedAddress())
 				}
 				return session, recovery, nil
 			}

@@ -44,9 +44,11 @@ int picket_start_transaction(picket_file *file) {
 
 // Follows the first lock of a transaction, which a handover in progress may have missed.
 int picket_check_handover(picket_file *file) {
-    return LOAD(file->shared->status) & (STATUS_HANDOVER | STATUS_FAILED)
-               ? CALL_FILE(file, OP_CHECK_HANDOVER)
-               : ABI_OK;
+    if (!(LOAD(file->shared->status) & (STATUS_HANDOVER | STATUS_FAILED))) {
+        return ABI_OK;
+    }
+    int code = CALL_FILE(file, OP_CHECK_HANDOVER);
+    return code == ABI_BUSY && file->wal != NULL ? ABI_BUSY_RECOVERY : code; // As in a reopen.
 }
 
 // Follows the grant of a lock above previous_level, and may refuse it.

@@ -34,7 +34,7 @@ func MergeStates(left, right wire.LockState) wire.LockState {
 	left.Lock = MergeLocks(left.Lock, right.Lock)
 	left.RemainingLease, left.AbsentLSN = max(left.RemainingLease, right.RemainingLease), max(left.AbsentLSN, right.AbsentLSN)
 	left.ChunkLSN = max(left.ChunkLSN, right.ChunkLSN)
-	left.Evictions = slices.Concat(left.Evictions, right.Evictions)
+	left.MoveReservation, left.Evictions = MergeLocks(left.MoveReservation, right.MoveReservation), slices.Concat(left.Evictions, right.Evictions)
 	if left.Lock.IsReleased {
 		left.RemainingLease = 0
 	}
