@@ -70,3 +70,15 @@ That check, and a reopen that is overtaken by the next handover, now give `SQLIT
 
 ## Measurements
 
+`go test ./test/sqlite -run '^$' -bench Move`, on a shared 32-core VM at a load average of 40 to 120. Milliseconds until the next owner's first commit, with the start of the command's process except in the first row:
+
+| Owner | Runs | Median | Maximum |
+|---|---|---|---|
+| Committing, from its last commit | 9, and 7 at the higher load | 126, 186 | 191, 242 |
+| Idle | 9, and 7 at the higher load | 157, 273 | 392, 460 |
+| In a transaction | 3 | 1,149 | 1,207 |
+| Stopped | 3 | 8,656 | 9,643 |
+
+With the extension of 0.3.1 in a transaction, `db evict` took 10.0 and 10.3 s. 780 seeds with commands passed. They had 2,712 evictions, and 423 commands that died.
+
+A model that tested the commands found that `--owner` fenced another owner whose lease had lapsed, and reported success for one that it had spared. It now reads the lock first, and returns an error.

@@ -74,7 +74,8 @@ func newEvictCommand(flags *databaseFlags) *cobra.Command {
 			if !command.Flags().Changed("owner") {
 				return flags.runForNames(command, names, "Evicted the owner of", controller.EvictOwner)
 			}
-			if len(names) == 0 {
+			isListed := len(names) == 0
+			if isListed {
 				if names, err = controller.ListOwnedDatabases(command.Context(), address); err != nil {
 					return err
 				}
@@ -83,7 +84,11 @@ func newEvictCommand(flags *databaseFlags) *cobra.Command {
 				command.PrintErrf("picket: no database has an owner with the address %q\n", address)
 			}
 			return flags.runForNames(command, names, fmt.Sprintf("Evicted %q from", address), func(ctx context.Context, name string) error {
-				return controller.EvictAddress(ctx, name, address)
+				err := controller.EvictAddress(ctx, name, address)
+				if isListed { // Another owner has taken the database since the listing.
+					return ownership.IgnoreSparedOwner(err)
+				}
+				return err
 			})
 		}),
 	}

@@ -139,6 +139,8 @@ func TestTakeoverFlagEvictsOwner(t *testing.T) {
 	}{
 		{[]string{"snapshot", "restore", "orders", "misspelled", "--takeover"}, "does not exist"},
 		{[]string{"db", "import", exportPath, "orders", "--takeover"}, "needs --overwrite"},
+		{[]string{"db", "import", cluster.ClientConfigPath, "orders", "--overwrite", "--takeover"}, "not a SQLite database"},
+		{[]string{"db", "evict", "--owner", "misspelled", "orders"}, `expected "misspelled"`},
 		{[]string{"db", "delete", "orders", "--takeover"}, "--with-snapshots"},
 		{[]string{"db", "move", "orders", "--to", ""}, "the address is empty"},
 		{[]string{"db", "move", "orders", "--to", "a\nb"}, "without control characters"},

@@ -200,15 +200,20 @@ func TestMoveReservesDatabase(t *testing.T) {
 	runCommandScenario(t, false, func(s *moveScenario, p commandProcess) {
 		owner := s.requireOpenAt("old")
 		s.requireSuccess("move to the owner", p.moveDatabase(s.model, "old"))
-		s.requireSuccess("evict another address", p.EvictAddress(p.ctx, s.model.name, "new"))
+		owner.client.Pause()
+		time.Sleep(2 * s.Lease)
+		s.requireError("evict another address", p.EvictAddress(p.ctx, s.model.name, "new"), quorum.ErrOwnerSpared)
+		owner.client.Resume()
 		owner.requireCommit(0, "spared")
 		s.requireSuccess("move", p.moveDatabase(s.model, "new"))
+		s.requireError("evict the previous address", p.EvictAddress(p.ctx, s.model.name, "old"), quorum.ErrOwnerSpared)
+		s.requireSuccess("resume", p.runCommand(s.model, history.Resume, p.ResumeDatabase))
 		for _, requestsHandover := range []bool{false, true} {
 			_, err := s.openAt("old", quorum.OpenOptions{LockTimeout: new(time.Second), RequestsHandover: requestsHandover})
 			locked, isLocked := errors.AsType[*quorum.LockedError](err)
 			s.requireEqual("the refusal names the destination", isLocked && locked.Owner.Address == "new", true)
 		}
-		err := s.callMember('A', &wire.Acquire{Route: s.getHomeRoute(), Epoch: owner.record.Epoch + 10, Owner: wire.Owner{Token: 1}, HandoverToken: 1})
+		err := s.callMember('A', &wire.Acquire{Route: s.getHomeRoute(), Epoch: owner.record.Epoch + 20, Owner: wire.Owner{Token: 1}, HandoverToken: 1})
 		s.requireError("another application's request for an epoch", err, wire.StatusLeaseHeld)
 
 		s.requireWithin("move again", commandMargin, func() error { return p.moveDatabase(s.model, "third") })

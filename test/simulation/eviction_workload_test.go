@@ -131,7 +131,7 @@ func (w *workload) runCommands(random generator) {
 		case 1, 2:
 			_ = p.moveDatabase(model, address)
 		case 3:
-			_ = p.runOperation("evict "+address, 3*c.Lease, func() error { return p.EvictAddress(p.ctx, model.name, address) })
+			_ = p.runOperation("evict "+address, 3*c.Lease, func() error { return p.EvictAddress(p.ctx, model.name, address) }, quorum.ErrOwnerSpared)
 		case 4, 5:
 			_ = p.runCommand(model, history.Evict, p.EvictOwner)
 		case 6:

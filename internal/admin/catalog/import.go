@@ -81,7 +81,27 @@ func (c *Catalog) importFile(ctx context.Context, transfer *Transfer, options Im
 	if mainPath, isAuxiliary := findDatabaseOf(transfer.Path); isAuxiliary {
 		return fmt.Errorf("the file belongs to the database %q; import that one, which includes it", mainPath)
 	}
+	if c.evictsOwners { // A file that the import refuses must evict nobody.
+		if err := checkFile(ctx, transfer, options, progress); err != nil {
+			return err
+		}
+	}
 	return c.runLoad(ctx, transfer.Name, func(database *volume.Volume) error { return replaceContent(ctx, database, transfer, options, progress) })
+}
+
+func checkFile(ctx context.Context, transfer *Transfer, options ImportOptions, progress *Progress) error {
+	snapshot, err := openSnapshot(ctx, transfer, progress)
+	if err != nil {
+		return err
+	}
+	if !options.SkipsIntegrityCheck {
+		err = snapshot.CheckIntegrity(ctx)
+	}
+	// The import reports an unchecked file, and repeats its read of a modified one.
+	if errors.Is(err, sqlitefile.ErrUnchecked) || snapshot.CheckUnmodified() != nil {
+		err = nil
+	}
+	return errors.Join(err, snapshot.Close())
 }
 
 // runLoad holds the lease of name, which need not exist, while load replaces its content.

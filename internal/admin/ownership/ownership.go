@@ -43,12 +43,12 @@ func (c *Controller) Close() {
 }
 
 // MoveDatabase returns when the database is free for the application whose owner address is address, and reserved for it for one lease duration.
-// It changes nothing if that application is the owner. It wraps quorum.ErrSuspended for a suspended database.
+// It changes nothing if that application holds the lease. It wraps quorum.ErrSuspended for a suspended database.
 func (c *Controller) MoveDatabase(ctx context.Context, name, address string) error {
 	if err := validateAddress(address); err != nil {
 		return err
 	}
-	return ignoreSparedOwner(c.fenceOwner(ctx, name, func(owner wire.Owner) bool { return owner.Address != address }, address))
+	return IgnoreSparedOwner(c.fenceOwner(ctx, name, func(owner wire.Owner) bool { return owner.Address != address }, address))
 }
 
 // EvictOwner ends the ownership of whichever process has the database. Any process can open it afterwards, also that one.
@@ -56,12 +56,20 @@ func (c *Controller) EvictOwner(ctx context.Context, name string) error {
 	return c.fenceOwner(ctx, name, quorum.SelectAnyOwner, "")
 }
 
-// EvictAddress is EvictOwner that leaves the database to an owner whose address is not address.
+// EvictAddress is EvictOwner that changes nothing, and wraps quorum.ErrOwnerSpared, unless the last owner has address.
 func (c *Controller) EvictAddress(ctx context.Context, name, address string) error {
 	if err := validateAddress(address); err != nil {
 		return err
 	}
-	return ignoreSparedOwner(c.fenceOwner(ctx, name, func(owner wire.Owner) bool { return owner.Address == address }, ""))
+	// The open alone would also fence another owner whose lease has lapsed, and end the reservation of a move.
+	state, err := c.client.DescribeDatabase(ctx, name)
+	if err != nil {
+		return err
+	}
+	if actual := state.Lock.Owner.Address; actual != address {
+		return fmt.Errorf("%w: the last owner of %q has the address %q, expected %q", quorum.ErrOwnerSpared, name, actual, address)
+	}
+	return c.fenceOwner(ctx, name, func(owner wire.Owner) bool { return owner.Address == address }, "")
 }
 
 // ListOwnedDatabases returns, in name order, the databases whose last owner has address and has not released them.
@@ -101,7 +109,8 @@ func (c *Controller) fenceOwner(ctx context.Context, name string, selectOwner fu
 	return err
 }
 
-func ignoreSparedOwner(err error) error {
+// IgnoreSparedOwner returns err, unless that wraps quorum.ErrOwnerSpared.
+func IgnoreSparedOwner(err error) error {
 	if errors.Is(err, quorum.ErrOwnerSpared) {
 		return nil
 	}

@@ -15,7 +15,7 @@ func (c *Controller) SuspendDatabase(ctx context.Context, name string) error {
 
 // ResumeDatabase ends a suspension, if there is one. It evicts nobody, and so wraps quorum.ErrLocked while another command has the suspended database.
 func (c *Controller) ResumeDatabase(ctx context.Context, name string) error {
-	err := c.setSuspension(ctx, name, quorum.OpenOptions{Suspension: new(false)})
+	err := c.setSuspension(ctx, name, quorum.OpenOptions{Suspension: new(false), ReturnsLease: true})
 	if errors.Is(err, quorum.ErrLocked) {
 		if state, describeErr := c.client.DescribeDatabase(ctx, name); describeErr == nil && !state.Last.IsSuspended {
 			return nil // The owner is alive, so it is no command that has died.
