@@ -34,7 +34,7 @@ Cache misses, each a round trip that the statement waits for. The large statemen
 | With three | 3.08 | 1.19 |
 | That with two and an update, after `BEGIN IMMEDIATE` | 3.01 | 2.13 |
 | Update by key; query by a unique index | 0.98; 1.98 | 0.99; 1.99, with one pass in 600 executions |
-| Autocommit insert in a pool of 8 with group commit | 1.83, and 95 commits/s | 0.004, plus 1.10 waits before the lock, and 296 commits/s |
+| Autocommit insert in a pool of 8 with group commit | 1.83, and 95-106 commits/s | 0.002-0.004, plus 1.1 waits before the lock, and 296-457 commits/s |
 | Delete of 1,000 rows with two indexes | 1,753 | 9 |
 | Foreign key cascade; trigger | 658; 705 | 9; 9 |
 | WITHOUT ROWID table with overflow pages | 2,056 | 10 |
@@ -52,6 +52,8 @@ Cache misses, each a round trip that the statement waits for. The large statemen
 - **The shadow commits and spills, and its file discards the leaves.** That bounds its memory. At first it discarded all pages, and SQLite found a split tree corrupt: 284 misses for the INSERT from a query.
 - **NOT NULL columns get 0 or an empty value.** Removing the constraint from the schema's text would break `IS NOT NULL` in an index.
 - **The first and last leaf of a table have 16 row IDs.** A range of a million made them synthetic subtrees, which SQLite cannot rebalance with their siblings, so range deletes ended at once.
+- **A table with an index on an expression gets lookups instead of deletes.** If SQLite 3.55 does not find the entry that it deletes there, it searches the whole index.
+  `fleet run customer --round-trip 2ms --databases 1 --processes 1` showed that: 3.48 misses for each commit without run-ahead, 3.24 with it, and 1.89 with a temporary trigger that only seeks.
 - **`random()` counts from 1.** A key from SQL's own randomness is unpredictable, and each pass before the lock requested another wrong page.
 - **The glue searches SQLite's list of statements, with a budget** of 16 visits for each miss, and 1,024 for a useful one. A trace callback would find the statement at once,
   but it costs every statement, and edits private state. With thousands of prepared statements, only a share of the small ones is predicted.
@@ -62,6 +64,7 @@ Cache misses, each a round trip that the statement waits for. The large statemen
 
 - A missing node of an R\*Tree ends a pass. So does FTS5's own missing data.
 - SQLite hides the bound values during a nested statement, so a query of FTS5 with parameters is predicted only after a miss outside that.
-- If SQLite 3.55 does not find the entry that it deletes from an index on an expression, it searches the whole index. Such deletes and updates waste their passes, and back off.
+- An update of an indexed expression, or a delete in such a WITHOUT ROWID table, still starts that search. It wastes its passes, and backs off. The lookups omit cascades and partial indexes.
 - A Go program that uses ncruces/go-sqlite3 itself shares that package's `AutoExtension` and `ConfigLog` with the shadows.
+- The workload `index` of `fleet` makes its key with `randomblob()`, so that miss stays under the lock.
 - `PRAGMA integrity_check` is not run. The prototype gained nothing for it.

@@ -25,6 +25,9 @@ const shopScript = `PRAGMA page_size = 512;
 	CREATE TRIGGER refund AFTER DELETE ON purchase WHEN old.product = 7 BEGIN UPDATE customer SET balance = balance + 1 WHERE id = old.customer; END;
 	CREATE TABLE sparse(id INTEGER PRIMARY KEY, category, body); CREATE INDEX by_category ON sparse(category);
 	INSERT INTO sparse SELECT (value - 2500) * 1234567890123, value % 20, zeroblob(150) FROM generate_series(1, 5000);
+	CREATE TABLE "log (1)"(id INTEGER PRIMARY KEY, kind TEXT COLLATE NOCASE, text UNIQUE); CREATE INDEX by_kind ON "log (1)"(kind, /* ( */ upper(text) || ',' DESC);
+	CREATE INDEX by_prefix ON "log (1)"(substr(text, 3, 30)); CREATE INDEX by_even ON "log (1)"(kind) WHERE id % 2 = 0;
+	INSERT INTO "log (1)" SELECT value, value % 3, printf('%04d%040d', value * 7919 % 5003, 0) FROM generate_series(1, 5000);
 	CREATE TABLE entry(key TEXT PRIMARY KEY, value) WITHOUT ROWID;
 	INSERT INTO entry SELECT value, zeroblob(300) FROM generate_series(1, 1000);
 	CREATE VIRTUAL TABLE article USING fts5(text, body UNINDEXED);
@@ -56,6 +59,7 @@ func TestPredictor(t *testing.T) {
 	content := buildDatabase(t, shopScript)
 	for name, sql := range map[string]string{
 		"batch delete":      "DELETE FROM purchase WHERE id <= 500",
+		"expression index":  `DELETE FROM "log (1)" WHERE id <= 200`,
 		"cascade":           "DELETE FROM customer WHERE id BETWEEN 100 AND 150",
 		"trigger":           "DELETE FROM purchase WHERE product = 7",
 		"NOT NULL update":   "UPDATE customer SET balance = balance + 1 WHERE region = 7",
@@ -209,7 +213,7 @@ func FuzzPass(f *testing.F) {
 	}
 	var contents [][]byte
 	for _, settings := range []string{"PRAGMA page_size = 512", "PRAGMA page_size = 1024; PRAGMA auto_vacuum = FULL; PRAGMA encoding = 'UTF-16'", "PRAGMA page_size = 65536"} {
-		contents = append(contents, buildDatabase(f, settings+`; CREATE TABLE item(id INTEGER PRIMARY KEY, key NOT NULL, body); CREATE INDEX by_key ON item(key, body);
+		contents = append(contents, buildDatabase(f, settings+`; CREATE TABLE item(id INTEGER PRIMARY KEY, key NOT NULL, body); CREATE INDEX by_key ON item(key, body); CREATE INDEX by_sum ON item(id + key);
 			INSERT INTO item SELECT value * value * value, value * 7919 % 503, zeroblob(value % 7 * 100) FROM generate_series(1, 500);
 			CREATE TABLE entry(key PRIMARY KEY, value) WITHOUT ROWID; INSERT INTO entry SELECT key, body FROM item;
 			CREATE VIRTUAL TABLE article USING fts5(text); INSERT INTO article SELECT 'w' || key % 9 FROM item;

@@ -101,7 +101,7 @@ func (s *shadow) open(p *pass) (err error) {
 	if err := errors.Join(s.connection.AnyCollationNeeded(), s.replaceRandomFunctions(), s.connection.Exec(shadowSettings)); err != nil {
 		return err
 	}
-	return s.loadTrees()
+	return errors.Join(s.loadTrees(), s.replaceDeletesWithLookups())
 }
 
 // replaceRandomFunctions makes them count from 1 in each pass. The application's values are unpredictable, and these keep
