@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pumice-fleetworks/picket/internal/client/blockcache"
@@ -81,6 +82,8 @@ type Database struct {
 
 	source    Source
 	missCount int
+	// warmCount counts the calls of Warm, which replace the background fill.
+	warmCount atomic.Int64
 }
 
 func newDatabase(c *Cache, name string) *Database {

@@ -109,7 +109,7 @@ func (d *Database) countMissingPagesLocked(index uint64) int64 {
 func (d *Database) rankExtents(candidates, victims *ranking, halvesHeat bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	isFillable := candidates != nil && d.source != nil && d.isWritable && d.mayHaveFileLocked() && (d.ownerNamespace == 0 || d.isOwnerCurrent)
+	isFillable := candidates != nil && d.warmCount.Load() == 0 && d.source != nil && d.isWritable && d.mayHaveFileLocked() && (d.ownerNamespace == 0 || d.isOwnerCurrent)
 	for index := range uint64(len(d.extents)) {
 		current := &d.extents[index]
 		if halvesHeat {
@@ -250,7 +250,7 @@ func (d *Database) startFillSession(ctx context.Context) *fillSession {
 	return s
 }
 
-// fillExtents returns an error if no extent has been filled. limiter may be nil.
+// fillExtents returns an error if no extent has been filled. limiter is nil for Warm.
 func (c *Cache) fillExtents(ctx context.Context, plan []rankedExtent, limiter *rate.Limiter) error {
 	var workers errgroup.Group
 	var finishers sync.WaitGroup
@@ -262,6 +262,9 @@ func (c *Cache) fillExtents(ctx context.Context, plan []rankedExtent, limiter *r
 	sessions := map[*Database]*fillSession{}
 	for _, planned := range plan {
 		d, blocks := planned.database, planned.database.listMissingBlocks(planned.index)
+		if limiter != nil && d.warmCount.Load() > 0 {
+			continue
+		}
 		if len(blocks) == 0 {
 			planned.markFilled()
 			filledCount.Add(1)

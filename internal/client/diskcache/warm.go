@@ -21,6 +21,8 @@ var ErrUnavailable = errors.New("a write to the disk cache has failed, or anothe
 // Warm fills the database, hottest extents first, as far as it fits. Other databases' extents make room for it.
 // It returns the number of cached blocks. After the end of ctx or without progress it returns, even if the disk hangs.
 func (d *Database) Warm(ctx context.Context) (blockCount uint64, err error) {
+	d.warmCount.Add(1)
+	defer d.warmCount.Add(-1)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(warmStallTimeout, func() { cancel(fmt.Errorf("no progress for %v", warmStallTimeout)) })

@@ -179,13 +179,18 @@ func (f *fetch) completeBlocks(blocks blockset.Set, reply *wire.BlockRange) erro
 func (f *fetch) readReplicas(ctx context.Context, minVersion uint64) error {
 	r := f.reader
 	blocks := f.getPendingBlocks()
-	r.counters.countFetch(blocks.GetCount())
+	if f.mode != fetchToDisk {
+		r.counters.countFetch(blocks.GetCount())
+	}
 	err := r.session.ReadBlocks(ctx, f.buildRead(blocks, minVersion), func(reply *wire.BlockRange) error {
 		if f.mode.isAhead() {
 			r.state.cache.WaitForMemory(len(f.pending))
 		}
 		return f.completeBlocks(blocks, reply)
 	})
+	if f.mode == fetchToDisk && err == nil { // The nodes refuse many of these.
+		r.counters.countFetch(blocks.GetCount())
+	}
 	if isCorruptEverywhere(err) {
 		block := f.pending[0].index
 		return fmt.Errorf("%w: no valid copy of block %d in stripe %d of shard %d: %w",
