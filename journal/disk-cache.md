@@ -2,65 +2,76 @@
 
 ## Problem
 
-In the `large` shape each commit reads one leaf from a node. An app server's memory holds at most a few percent of its databases, and its SSD can hold a large part of them.
-The app server must stay stateless, and its disk may be full, damaged, slow or hung.
+On 420 machines, three quarters of a commit were two round trips, one of them for its miss. An app server's SSD can hold most of its databases, but the cache of release 0.3.1 was never warm at that size.
+It ended with its process, filled by single misses (11 hours for 1 TB), had an index of 5 GB for each TB, and left a dead copy for each update, so that half of the size gave 37 to 39% hits.
+The server must stay stateless, and its disk may be full, damaged, rolled back or hung. A stale block is a wrong answer, and the base of a corrupt commit.
 
-## When a block is written
+## Where the checksums are
+
+An index of 300 MB for each TB has under 10 bits for a block, so the checksums cannot stay in memory. A checksum beside its block accepts an older version after a lost write. These options were reasoned, and only the last was built.
 
 | Option | Verdict |
 |---|---|
-| After each fetch and each commit | Reasoned: a commit changes three or four blocks, most of which the next commit changes again. With the fetch that makes five writes for one useful block |
-| Only after a fetch | Reasoned: this workload updates each leaf that it reads, so the cache would stay empty |
-| **When the memory evicts it** | Kept. One write for each miss, with the latest content, and none for a block that stays in memory |
+| A checksum and a version counter in each slot | Slots of 4,112 bytes straddle pages, and a counter repeats after a kill |
+| One table for each extent, written in place, with its checksum in the index | After a kill, one update since the last save spoils the whole extent. At 400 commits/s that is 12,000 extents in 30 s |
+| New checksums stay in memory until the next save | Saves a write and a read for each update, but needs 1.5 million entries for 30 s of a fill |
+| **Two tables for each extent, and writes go to the one that the stored index does not name** | A kill costs only the changed blocks, and needs no flush |
 
-It also needs no rules of its own for takeovers, clones, truncations, settled commits or readers. `blockcache` calls the lower tier under the key's lock in `Put`, `Update` and `Remove`, and the keys have the same namespaces.
-So both tiers together behave as one larger block cache. A fetch looks its blocks up while it takes its snapshot, and the result passes the same check against later commits as a node's reply.
+With that chain, safety needs neither flushes nor file locks: a stored index is true for its position whatever the data file has. A close therefore flushes nothing, and a reader can use a file that another process writes.
+The checksum stays GMAC under a random key, because [rows can be chosen](bugs/bug-equal-checksums.md) to keep a public one. The key is now in the index file, so the directory must be private.
 
-The checksum is in the index, not in the file. A checksum beside the block would accept an older version after a lost write.
+## Files
 
-## Where it is written
+One sparse file for each database needs no allocator, follows the lease, and is deleted in one step. It costs a descriptor. Space is counted by blocks, so small databases and partial extents take only what they have.
 
-For uniform keys and a cache of half of the data:
+The files use the page cache, unlike the old log. Random direct writes would cost a disk operation each, and the table a second read. With the page cache, a hit needs no other goroutine.
+`RWF_NOWAIT` alone would start the read of a missing page, which can block on a hung disk, so `cachestat` comes first.
+`BenchmarkBlock` on a machine with a load average of 150 gave 10 to 14 µs for a hit (44% in `preadv2`, 25% in `cachestat`, 24% in GMAC), 14 to 15 µs for the write of a changed block, and 0.3 to 0.5 µs for a commit of four blocks that stay in memory.
 
-| Option | Hits if each read block is updated | Writes for each miss |
-|---|---|---|
-| **A circular log** | 1 − e^(−1/2) = 39%, because an update leaves a dead copy. Measured: 37 to 39%, and 48% without updates | 1/64, of 256 KiB |
-| The log, admitting only enough new blocks to write half as much | Calculated: 32% | 1/128 |
-| A fixed slot for each block | Calculated: 50% | 1/2 to 1, of 4 KiB at a random offset |
-| A log that copies live blocks forward | Between 39 and 50% | Several times the bytes, near 50% |
+Blocks are still written when the memory evicts them, not at each commit: a commit changes three or four blocks, most of which the next one changes again. The price is that a kill loses the changed blocks in memory.
 
-Only the log is built. The 11 further points would save the nodes about 2 µs for each commit, by the measurement below, and cost the client a disk operation for most misses.
-Blocks are never written again to renew them: one that stays in use costs one miss for each pass over the file.
+## Readers
 
-The index has buckets of 16 entries, each with a tag of 4 bytes, a position of 4 and a checksum of 8. An entry expires by its age, so overwriting a segment touches no entry. With five entries for four blocks that is 5 GiB for each TiB.
-Tags of 2 bytes would save an eighth, but their false matches would look like a damaged disk. No cache above 3.3 GiB has been run.
+The first rule was that a reader at a lower LSN of the same ownership may use the extents that have not changed since. It was wrong: after a restore of the nodes' disks, that ownership can have another last record.
+A reader now needs its exact position among the index's last 32.
 
-## Reads
+## Measurements
 
-Even the submission of a read can block on a hung disk, and the dispatcher serves all databases. So a goroutine of the cache submits the reads, and one timer ends those that are overdue.
+All are single runs on a loaded machine (load average 25 to 75 on 32 cores). The counts are reliable, and the times only indicate.
 
-`fleet run large --workload read --databases 32 --rows 46000 --memory-budget-mib 10 --write-buffer-mib 1 --page-cache-percent 100`, in three alternating runs of 5 s on four cores of a loaded machine, in µs for each query:
+`fleet run uncached --databases 4 --processes 1 --rows 100000 --round-trip 2ms --rate 50`, on tmpfs:
 
-| | Client | Storage |
-|---|---|---|
-| No disk cache | 38, 42, 40 | 16, 18, 18 |
-| A cache for all data, with a goroutine for each read | 42, 40, 37 | 0.7, 3.9, 0.2 |
-| **The same with io_uring** | 42, 37, 33 | 3.9, 0.5, 0.7 |
+| | p50, ms | Wait for misses, ms | Block reads |
+|---|---|---|---|
+| In memory | 3.47, 3.54 | 0 | 0 |
+| 6 MiB of memory and a warm disk cache | 4.56, 3.65 | 0.04, 0.05 | 0.00, 0.01 |
+| 6 MiB of memory | 7.93 | 2.92 | 0.95 |
 
-The two runs with 3.9 µs each had a stall of 60 ms, and sent 6 and 11% of their reads to the nodes.
-Wrong guess: a local read saves the client much. Its cost is in the wake-ups and the predictions, which both paths have.
+One database of 4.2 GiB on three nodes, with 32 MiB of memory, from Python, on ext4:
 
-## The target is missed
+| | Result |
+|---|---|
+| Background fill | 209 MB/s |
+| `PRAGMA picket_warm_cache` | 181 to 186 MB/s, with 8 or 16 extents in flight. One node served 63% of the blocks, at its budget of 128 MiB/s |
+| Point query from the nodes, from the page cache, and from the busy disk | p50 of 582, 30 and 734 µs |
+| A kill, and then another owner's change of 19,813 leaves | 19,814 blocks dropped and written again. The open took 63 ms |
+| Half of the size, uniform keys | 0.51 fetches for each query. `fleet` with updates: 0.52 block reads |
+| Half of the size, filled uniformly, then Zipf keys with exponent 1 whose hot rows are recent | 0.18, 0.12 and 0.10 fetches for each query, in three parts of 40,000. Of the last part's misses in memory, the disk served 76% |
 
-The target for `fleet run large --databases 66 --memory-budget-mib 101 --write-buffer-mib 4.9 --cache-size-mib 3300` was a fifth of the storage CPU time of release 0.2.1.
-These are single runs of 20 s after a warm-up of 90 s, on four cores of a loaded machine, with the cache on the nodes' disk. The counts are reliable, and the times only indicate.
+With the Zipf keys of `fleet` (exponent 0.99), half of the size left 0.33 block reads for each query. Whole extents suit adjacent hot rows. A part of the space for single blocks might do better, and is not built.
 
-| For each commit | Block reads | Storage CPU, µs | Client CPU, µs | Commits/s | p99, ms |
-|---|---|---|---|---|---|
-| Release 0.2.1 | 1.01 | 102 | 118 | 15,200 | 10.2 |
-| No disk cache | 1.00 | 72 | 93 | 20,700 | 7.1 |
-| With the disk cache | 0.63 | 65 | 96 | 21,300 | 6.8 |
+## What failed
 
-That is 0.64 of release 0.2.1. A read now costs a node about 19 µs, so even a cache for all data would leave 53. The rest is the commit log, checkpoints and folds, which no client's cache changes.
+| Attempt | Result |
+|---|---|
+| A fetch uses the disk only if that saves its whole request, as before | With 2.4% of the blocks stale, a scan fetched 27% of the database. It now requests only the rest |
+| The blocks of a large commit that the memory does not take are only invalidated | In `fleet run customer`, the next retention job missed them one by one: 0.24 block reads for each commit, and 0.02 with their direct write (on half of the rows) |
+| The background fill runs beside `picket_warm_cache` | Both select the same extents in the same order |
+| Each process counts all unlocked files | After a restart of 12 processes on one directory, the first would have removed the others' files. The excess is now ignored for five minutes |
+| A read of a table that a write is changing goes to the nodes | It showed as a fetch in a test of one extent. The read is now repeated |
 
-The cache is full after 845,000 misses, which take 40 s at that rate. With `--key-skew 1.1`, on the 32 smaller databases, a cache for half of the data lowered the block reads from 0.53 to 0.26.
+The model test found no fault in the store. Of eight checks that were removed one at a time, it noticed seven within 300 seeds. The eighth, and the two that took 40 seeds or more, have tests of their own.
+
+The customer's workload still misses its p99 with a warm cache: its retention job holds the write lock for 0.5 s, and its commit logs whole pages, because the encoder compares only with blocks in memory.
+
+The circular log and its measurements are in this page at commit bec7f3cd.

@@ -380,6 +380,30 @@ func TestBlocksStayCurrentOnARealDisk(t *testing.T) {
 	}
 }
 
+func TestRemovedDirectoryIsCreatedAgain(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "cache")
+	directory, err := disk.OpenCacheDirectory(path, true)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	file, err := directory.OpenFile("a", true)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
+func TestRemovedFilesAreGivenUp(t *testing.T) {
+	runOnMachine(t, func(t *testing.T, m *machine) {
+		cache, _ := m.startProcess(1, true)
+		o := openWarmOwner(t, cache, createDatabase("a", 8))
+		for _, name := range m.GetFiles().ListFiles() {
+			require.NoError(t, m.GetFiles().RemoveFile(name))
+		}
+		time.Sleep(3 * time.Second)
+		require.True(t, o.blocks.NeedsResume())
+		require.Zero(t, cache.GetStatus().UsedSize)
+	})
+}
+
 func TestPersistentDirectoryMustBePrivate(t *testing.T) {
 	t.Parallel()
 	path := t.TempDir()

@@ -157,6 +157,9 @@ func (d *Database) emptyFiles() (err error) {
 
 // saveIndex requires ioLock. It flushes nothing, so it survives a kill, but perhaps not a power loss.
 func (d *Database) saveIndex() error {
+	if d.file != nil && !d.file.IsLinked() {
+		return nil
+	}
 	writeErr := d.writePending()
 	index := d.buildStoredIndex()
 	if index == nil {
@@ -243,12 +246,12 @@ func (d *Database) isSaveDue() bool {
 	return d.isModified && d.file != nil && (age >= saveInterval || age >= growthSaveInterval && d.pageCount > d.savedPageCount+d.savedPageCount/8)
 }
 
-// runYields gives up the files that an owner in another process waits for. An owner here is rarely the replaced one, so it is checked less often.
+// runYields gives up the files that an owner in another process waits for, and removed ones. An owner here is rarely the replaced one, so it is checked less often.
 func (c *Cache) runYields() {
 	const ownerCheckPeriod = 8
 	for round := 1; clock.Sleep(c.ctx, LockRetryInterval) == nil; round++ {
 		for _, d := range c.listDatabases() {
-			if (round%ownerCheckPeriod == 0 || !d.HasOwner()) && d.isAwaited() {
+			if (round%ownerCheckPeriod == 0 || !d.HasOwner()) && d.mustYield() {
 				_ = d.runIO(c.ctx, func() error { // It reports the error.
 					defer d.closeFile()
 					return d.saveIndex()
@@ -258,9 +261,9 @@ func (c *Cache) runYields() {
 	}
 }
 
-func (d *Database) isAwaited() bool {
+func (d *Database) mustYield() bool {
 	d.mutex.Lock()
 	file, source, isWritable := d.file, d.source, d.isWritable
 	d.mutex.Unlock()
-	return file != nil && isWritable && file.IsLockedByOther(ownerLock) && (source == nil || !source.HasLease())
+	return file != nil && (!file.IsLinked() || isWritable && file.IsLockedByOther(ownerLock) && (source == nil || !source.HasLease()))
 }

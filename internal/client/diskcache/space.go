@@ -213,7 +213,9 @@ func (c *Cache) runSweeps() {
 // scanIdleFiles returns the headers of their indexes. It removes the files that have none.
 func (c *Cache) scanIdleFiles() (stored []*storedIndex) {
 	fileNames, err := c.directory.ListFiles()
-	c.reportError(err)
+	if !errors.Is(err, fs.ErrNotExist) {
+		c.reportError(err)
+	}
 	var stems []string
 	for _, idle := range c.space.listIdleFiles() {
 		stems = append(stems, idle.stem)

@@ -158,6 +158,8 @@ func (c *committer) cacheSpilledBlocksLocked() {
 		_ = dirty.visitBlocks(slices.Collect(dirty.spill.listBlocks()), func(index uint64, content []byte) {
 			c.state.cache.Put(c.state.getKey(index), content, blockcache.UsedOnce)
 		})
+	} else if c.state.disk != nil && dirty.getCount() <= maxDiskCachedCommitCount {
+		_ = dirty.visitBlocks(slices.Collect(dirty.spill.listBlocks()), func(index uint64, content []byte) { c.state.disk.storeLocked(index, content, false) })
 	}
 }
 

@@ -12,8 +12,8 @@ const maxDiskAttemptCount = 3
 
 var errDiskOvertaken = errors.New("a write of the disk cache has overtaken the read")
 
-// findOnDiskLocked sets f.diskRead if the disk cache can save the fetch its request: it must have all missed blocks, or for a prefetch all that are not in
-// memory. Of scattered blocks, any are worth reading. The caller has held committedState.mutex since the snapshot, so the blocks have their content at f.head.
+// findOnDiskLocked sets f.diskRead if the disk cache has any of the blocks. For StartFetch, which cannot add a request, it must have all missed ones.
+// The caller has held committedState.mutex since the snapshot, so the blocks have their content at f.head.
 func (f *fetch) findOnDiskLocked() {
 	r := f.reader
 	// After Close, the next open may change the blocks of the namespace.
@@ -26,22 +26,23 @@ func (f *fetch) findOnDiskLocked() {
 		}
 	}
 	f.diskRead = r.state.disk.database.NewRead(r.state.disk.getViewLocked())
+	hasHit, hasMiss := false, false
 	for offset := range f.activeChanges {
 		block := f.blocks.GetBlock(offset)
 		if !f.missed.IncludesBlock(block) && r.IsCached(block) {
 			continue
 		}
-		isMiss := !f.diskRead.AddBlock(block) && f.isRequired(block)
-		if f.blocks.List != nil {
+		isHit := f.diskRead.AddBlock(block)
+		isMiss := !isHit && f.isRequired(block)
+		if hasHit, hasMiss = hasHit || isHit, hasMiss || isMiss; f.blocks.List != nil {
 			recordLookup(block, isMiss)
-		} else if isMiss {
-			recordLookup(block, true)
-			f.releaseDiskRead()
-			return
 		}
 	}
 	if f.blocks.List == nil {
-		recordLookup(max(f.missed.First, f.blocks.First), false)
+		recordLookup(max(f.missed.First, f.blocks.First), hasMiss)
+	}
+	if hasMiss && (!hasHit || f.mode == fetchToCache) {
+		f.releaseDiskRead()
 	}
 }
 
@@ -60,7 +61,7 @@ func (f *fetch) readDisk() (isOvertaken bool) {
 	return f.completeDiskBlocks()
 }
 
-// completeDiskBlocks follows the end of f.diskRead. It leaves no block pending unless a required one is.
+// completeDiskBlocks follows the end of f.diskRead. It leaves only required blocks pending.
 func (f *fetch) completeDiskBlocks() (isOvertaken bool) {
 	isOvertaken = f.diskRead.VisitBlocks(func(block uint64, content []byte) {
 		if offset := slices.IndexFunc(f.pending, func(pending pendingBlock) bool { return pending.index == block }); offset >= 0 {
@@ -69,9 +70,7 @@ func (f *fetch) completeDiskBlocks() (isOvertaken bool) {
 			f.deliverBlock(block, content)
 		}
 	})
-	if !slices.ContainsFunc(f.pending, func(pending pendingBlock) bool { return f.isRequired(pending.index) }) {
-		f.pending = slices.Delete(f.pending, 0, len(f.pending))
-	}
+	f.pending = slices.DeleteFunc(f.pending, func(pending pendingBlock) bool { return !f.isRequired(pending.index) })
 	return isOvertaken
 }
 

@@ -114,12 +114,24 @@ func TestPersistentDiskCacheFetchesOnlyChangedBlocks(t *testing.T) {
 			changeBlock(other, 70)
 			closeVolume(t, other)
 			v.startProcess(t.Context(), t, true)
-			_, err = v.WarmDiskCache(t.Context())
-			require.NoError(t, err)
 			checkContent(t, v.Volume, v.content)
 			require.EqualValues(t, expectedCount, v.GetStatus().FetchedBlockCount, end)
 		})
 	}
+}
+
+func TestDiskCacheKeepsTheBlocksOfALargeCommit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		v := openDiskCachedVolume(t)
+		v.manager.limits.BufferedBlockCount = 4
+		expected := generateBytes(2, len(v.content))
+		commitBytes(t, v.Volume, expected, 0)
+		require.Positive(t, v.GetStatus().ChunkBytes)
+		hitCount := v.GetStatus().DiskCacheHitCount
+		checkContent(t, v.Volume, expected)
+		require.Greater(t, v.GetStatus().DiskCacheHitCount-hitCount, uint64(diskCachedBlockCount/2))
+	})
 }
 
 func readBlock(v *Volume, block int) error {

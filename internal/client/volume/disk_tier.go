@@ -16,6 +16,8 @@ import (
 const (
 	// Misses wait for a volume's first sync for up to diskcache.DiskTimeout, and for a reader's later ones for resyncTimeout.
 	resyncTimeout = 50 * time.Millisecond
+	// maxDiskCachedCommitCount is the most blocks of a commit that go to the disk cache if the memory does not take them. Fills fetch those of a larger one.
+	maxDiskCachedCommitCount = 16384
 	// maxSyncDelay bounds the time between two syncs that fail.
 	maxSyncDelay = 8 * time.Second
 )

@@ -139,10 +139,10 @@ func (f *fetch) addOlderChanges(findChange func(offset int) (*change, error)) er
 	return nil
 }
 
-// getPendingBlocks includes the blocks between the pending ones, unless the fetch is of scattered blocks.
+// getPendingBlocks includes the blocks between the pending ones, unless the fetch is of scattered blocks, or the disk cache has left few.
 func (f *fetch) getPendingBlocks() blockset.Set {
 	blocks := blockset.Set{Range: blockset.Range{First: f.pending[0].index, End: f.pending[len(f.pending)-1].index + 1}}
-	if f.blocks.List != nil {
+	if f.blocks.List != nil || f.diskRead != nil && len(f.pending) < blocks.GetCount() && len(f.pending) <= wire.MaxListedBlockCount {
 		for _, block := range f.pending {
 			blocks.List = append(blocks.List, block.index)
 		}

@@ -14,6 +14,7 @@ import (
 // CacheDirectory has the files of disk caches. Several processes can use it at once.
 type CacheDirectory struct {
 	directory                       Directory
+	isPrivate                       bool
 	maxFileSize, maxDescriptorCount int64
 }
 
@@ -30,22 +31,31 @@ type CacheFile interface {
 
 // OpenCacheDirectory creates path if it does not exist. With isPrivate it refuses one in which another user could place files.
 func OpenCacheDirectory(path string, isPrivate bool) (*CacheDirectory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := checkCacheDirectory(path, isPrivate, true); err != nil {
 		return nil, err
-	}
-	var status unix.Stat_t
-	if err := errors.Join(unix.Stat(path, &status), unix.Faccessat(unix.AT_FDCWD, path, unix.W_OK|unix.X_OK, unix.AT_EACCESS)); err != nil {
-		return nil, &os.PathError{Op: "access", Path: path, Err: err}
-	}
-	if isPrivate && (int(status.Uid) != os.Geteuid() || status.Mode&0o022 != 0) {
-		return nil, fmt.Errorf("%w: %s has owner %d and mode %#o, expected owner %d and no write permission for others", os.ErrPermission, path, status.Uid, status.Mode&0o777, os.Geteuid())
 	}
 	var fileSize, descriptors unix.Rlimit
 	err := errors.Join(unix.Getrlimit(unix.RLIMIT_FSIZE, &fileSize), unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors))
 	return &CacheDirectory{
-		directory:   Directory{path: path, isInMemory: isInMemory(path)},
+		directory: Directory{path: path, isInMemory: isInMemory(path)}, isPrivate: isPrivate,
 		maxFileSize: int64(min(fileSize.Cur, math.MaxInt64)), maxDescriptorCount: int64(min(descriptors.Cur, math.MaxInt64)),
 	}, err
+}
+
+func checkCacheDirectory(path string, isPrivate, creates bool) error {
+	if creates {
+		if err := os.MkdirAll(path, 0o700); err != nil {
+			return err
+		}
+	}
+	var status unix.Stat_t
+	if err := errors.Join(unix.Stat(path, &status), unix.Faccessat(unix.AT_FDCWD, path, unix.W_OK|unix.X_OK, unix.AT_EACCESS)); err != nil {
+		return &os.PathError{Op: "access", Path: path, Err: err}
+	}
+	if isPrivate && (int(status.Uid) != os.Geteuid() || status.Mode&0o022 != 0) {
+		return fmt.Errorf("%w: %s has owner %d and mode %#o, expected owner %d and no write permission for others", os.ErrPermission, path, status.Uid, status.Mode&0o777, os.Geteuid())
+	}
+	return nil
 }
 
 // GetLimits returns those of the process. A write beyond the first would end it with SIGXFSZ.
@@ -53,8 +63,11 @@ func (d *CacheDirectory) GetLimits() (maxFileSize, maxDescriptorCount int64) {
 	return d.maxFileSize, d.maxDescriptorCount
 }
 
-// OpenFile opens the file called name for reading and writing.
+// OpenFile opens the file called name for reading and writing. The directory may have been removed or replaced since the last call.
 func (d *CacheDirectory) OpenFile(name string, creates bool) (CacheFile, error) {
+	if err := checkCacheDirectory(d.directory.path, d.isPrivate, creates); err != nil {
+		return nil, err
+	}
 	mode, path := os.O_RDWR|unix.O_NOFOLLOW, d.directory.resolvePath(name)
 	if creates {
 		mode |= os.O_CREATE
