@@ -128,9 +128,10 @@ func TestDiskCacheKeepsTheBlocksOfALargeCommit(t *testing.T) {
 		expected := generateBytes(2, len(v.content))
 		commitBytes(t, v.Volume, expected, 0)
 		require.Positive(t, v.GetStatus().ChunkBytes)
-		hitCount := v.GetStatus().DiskCacheHitCount
+		closeVolume(t, v.Volume)
+		v.Volume = openTestVolume(t, v.cluster, v.manager)
 		checkContent(t, v.Volume, expected)
-		require.Greater(t, v.GetStatus().DiskCacheHitCount-hitCount, uint64(diskCachedBlockCount/2))
+		require.Zero(t, v.GetStatus().FetchedBlockCount)
 	})
 }
 
