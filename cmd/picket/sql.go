@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,7 @@ type sqlFlags struct {
 	*databaseFlags
 	script       sqlscript.Script
 	prefix, path string
-	userVersion  int32
+	userVersion  string
 	parallelism  int
 }
 
@@ -43,7 +44,7 @@ Exit status: 1 if any database has failed, otherwise 0. A skipped database is no
 	command.Flags().StringVar(&flags.prefix, "prefix", "", "use every database whose name starts with this `text`")
 	command.Flags().StringVar(&flags.path, "file", "", "read the statements from this `file`, or with - from standard input")
 	command.Flags().BoolVar(&flags.script.IsReadOnly, "read-only", false, "read without the lease")
-	command.Flags().Int32Var(&flags.userVersion, "if-user-version", 0, "skip a database whose PRAGMA user_version is not this `number`")
+	command.Flags().StringVar(&flags.userVersion, "if-user-version", "", "skip a database whose PRAGMA user_version is not this `number`")
 	command.Flags().IntVar(&flags.parallelism, "parallel", 16, "number of databases in flight")
 	flags.addTakeoverFlag(command).MarkFlagsMutuallyExclusive("takeover", "read-only")
 	return command
@@ -77,7 +78,11 @@ func (f *sqlFlags) loadScript(command *cobra.Command, arguments []string) (err e
 	}
 	f.script.SQL, f.script.ConfigPath, f.script.EvictsOwner = string(text), f.configPath, f.takesOver
 	if command.Flags().Changed("if-user-version") {
-		f.script.UserVersion = &f.userVersion
+		version, err := strconv.ParseInt(f.userVersion, 10, 32) // An integer flag would read 010 as octal.
+		if err != nil {
+			return fmt.Errorf("--if-user-version is %q, expected a decimal 32-bit integer", f.userVersion)
+		}
+		f.script.UserVersion = new(int32(version))
 	}
 	return f.script.Validate()
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,8 @@ type sqlResultSet struct {
 // sqlBlob keeps a BLOB apart from text.
 type sqlBlob struct {
 	Hex string `json:"hex"`
+	// IsText marks a TEXT value that is not valid UTF-8.
+	IsText bool `json:"text,omitempty"`
 }
 
 func (b sqlBlob) String() string { return "x'" + b.Hex + "'" }
@@ -58,7 +61,11 @@ func convertResultSets(resultSets []sqlscript.ResultSet) []sqlResultSet {
 func convertValue(value any) any {
 	switch value := value.(type) {
 	case []byte:
-		return sqlBlob{hex.EncodeToString(value)}
+		return sqlBlob{Hex: hex.EncodeToString(value)}
+	case string:
+		if !utf8.ValidString(value) {
+			return sqlBlob{Hex: hex.EncodeToString([]byte(value)), IsText: true}
+		}
 	case float64:
 		text := strconv.FormatFloat(value, 'g', -1, 64)
 		if math.IsInf(value, 0) {

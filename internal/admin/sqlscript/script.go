@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/mattn/go-sqlite3"
@@ -37,6 +38,9 @@ type ResultSet struct {
 
 // ErrSkipped reports a database whose user_version is not Script.UserVersion.
 var ErrSkipped = errors.New("the database has another user_version")
+
+// leadingForeignKeys matches a script's first statement if that sets foreign_keys, which SQLite ignores within a transaction.
+var leadingForeignKeys = regexp.MustCompile(`(?i)^PRAGMA\s+foreign_keys\s*[=(][\s\w'")]+(;|$)`)
 
 // Validate refuses a script that SQLite would not read whole, or that has no statement.
 func (s Script) Validate() error {
@@ -103,6 +107,11 @@ func (s Script) runTransaction(ctx context.Context, c connection) ([]ResultSet, 
 	if s.IsReadOnly {
 		begin = "BEGIN"
 	}
+	script := linked.SkipSeparators(s.SQL)
+	if setting := leadingForeignKeys.FindString(script); setting != "" {
+		// The replacement has no effect, and keeps the numbers of the other statements.
+		begin, script = setting+"; "+begin, "PRAGMA defer_foreign_keys = OFF;"+script[len(setting):]
+	}
 	versions, err := c.runStatements(ctx, begin+"; PRAGMA user_version")
 	if err != nil {
 		return nil, err
@@ -111,7 +120,7 @@ func (s Script) runTransaction(ctx context.Context, c connection) ([]ResultSet, 
 		return nil, ErrSkipped
 	}
 	c.RegisterAuthorizer(authorizeAction)
-	results, err := c.runStatements(ctx, s.SQL)
+	results, err := c.runStatements(ctx, script)
 	if c.RegisterAuthorizer(nil); cmp.Or(err, ctx.Err()) != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
@@ -120,9 +129,10 @@ func (s Script) runTransaction(ctx context.Context, c connection) ([]ResultSet, 
 	return results, err
 }
 
-// authorizeAction keeps the script within one transaction on one database.
-func authorizeAction(action int, _, _, _ string) int {
-	if action == sqlite3.SQLITE_TRANSACTION || action == sqlite3.SQLITE_ATTACH {
+// authorizeAction keeps the script within one transaction on one database, and refuses a change of foreign_keys, which would have no effect.
+func authorizeAction(action int, name, value, _ string) int {
+	setsForeignKeys := action == sqlite3.SQLITE_PRAGMA && strings.EqualFold(name, "foreign_keys") && value != ""
+	if action == sqlite3.SQLITE_TRANSACTION || action == sqlite3.SQLITE_ATTACH || setsForeignKeys {
 		return sqlite3.SQLITE_DENY
 	}
 	return sqlite3.SQLITE_OK
