@@ -80,5 +80,6 @@ That check, and a reopen that is overtaken by the next handover, now give `SQLIT
 | Stopped | 3 | 8,656 | 9,643 |
 
 With the extension of 0.3.1 in a transaction, `db evict` took 10.0 and 10.3 s. 780 seeds with commands passed. They had 2,712 evictions, and 423 commands that died.
+A shortened lease, a missing barrier and a missing check of suspensions each failed within 30 of those seeds.
 
 A model that tested the commands found that `--owner` fenced another owner whose lease had lapsed, and reported success for one that it had spared. It now reads the lock first, and returns an error.
