@@ -160,7 +160,8 @@ func (n *Node) checkShardsOfPeers() error {
 	for _, finding := range report.Findings {
 		group := clusterMap.Groups[finding.Group]
 		isOwnGroup := group.Leaving == n.options.ID || slices.Contains(n.listMemberships(clusterMap), finding.Group)
-		if isOwnGroup && (finding.IsUnverified || finding.HasLostData || finding.LacksIntactReplica) {
+		// Any unverified group may be the home of a checkpoint, which the audit then requires of no replica.
+		if finding.IsUnverified || isOwnGroup && (finding.HasLostData || finding.LacksIntactReplica) {
 			return fmt.Errorf("the audit has found %+v", finding)
 		}
 	}

@@ -187,3 +187,35 @@ func (s *scenario) endReadErrors(badPages map[rune][]filePage) {
 	}
 	s.waitForHealth(status.Healthy)
 }
+
+// The home group, which knows the checkpoint, has no member in common with the group of the shard, and is down during the read errors.
+func TestBadShardLogIsKeptWhileTheHomeGroupIsUnavailable(t *testing.T) {
+	runScenarioWith(t, func(changed *settings) {
+		keepDeltasInLog(changed)
+		changed.NodeCount, changed.Layout.GroupCount, changed.Layout.ShardCount = 2*len(memberLetters), 2, 1
+	}, func(s *scenario) {
+		name := "db"
+		for s.Layout.GetLockGroup(name) != 1 || s.Layout.GetShardGroup(name, 0) != 0 {
+			name += "x"
+		}
+		s.model = s.addDatabase(name)
+		owner := s.createLoggedCheckpoint()
+		homeMembers := s.monitors.getMap().Groups[1].Members
+		for _, member := range homeMembers {
+			_, isShared := s.monitors.getMap().Groups[0].FindMember(member.Node)
+			s.requireEqual("a member of both groups", isShared, false)
+			s.getNode(member.Node).killProcess()
+		}
+		s.applyToMembers("ABC", (*nodeHost).killProcess)
+		badPages := map[rune][]filePage{}
+		for _, letter := range "ABC" {
+			badPages[letter] = s.restartWithBadLog(letter, "shards/log")
+		}
+		time.Sleep(observationTime)
+		for _, member := range homeMembers {
+			s.getNode(member.Node).startProcess()
+		}
+		s.endReadErrors(badPages)
+		s.verifyOn(memberLetters, owner)
+	})
+}
