@@ -32,6 +32,8 @@ const (
 type restartRecord struct {
 	// horizon is a Unix time in nanoseconds. A file that has changed later counts as changed by another program.
 	horizon int64
+	// directoryTime is the result of getDirectoryTime. With any other, the store is a copy, whose files can precede the horizon.
+	directoryTime int64
 	// isClosed says that Close has saved the record.
 	isClosed bool
 	// suspectShards is sorted.
@@ -41,6 +43,7 @@ type restartRecord struct {
 // CodeFields implements codec.Value.
 func (r *restartRecord) CodeFields(c *codec.Codec) {
 	codec.CodeInteger(c, &r.horizon)
+	codec.CodeInteger(c, &r.directoryTime)
 	codec.CodeBool(c, &r.isClosed)
 	codec.CodeSlice(c, &r.suspectShards, func(c *codec.Codec, key *Key) {
 		codec.CodeString(c, &key.Name)
@@ -65,6 +68,9 @@ func (s *Store) loadRecord() (record restartRecord) {
 	if err == nil {
 		err = codec.DecodeFile(content, recordFormatVersion, &record)
 	}
+	if err == nil && record.directoryTime != s.getDirectoryTime() {
+		err = errors.New("the shard directory has been copied, renamed or changed")
+	}
 	if err == nil {
 		return record
 	}
@@ -72,6 +78,16 @@ func (s *Store) loadRecord() (record restartRecord) {
 		s.options.Logger.Warn("ignoring the restart record", "path", s.record.path, "error", err)
 	}
 	return restartRecord{}
+}
+
+// getDirectoryTime returns the change time of the store's directory in Unix nanoseconds, or 0 if it is unknown.
+// The store never changes that directory after it has created the two subdirectories.
+func (s *Store) getDirectoryTime() int64 {
+	changeTime, err := s.fileSystem.GetChangeTime(path.Dir(s.fileDirectory))
+	if err != nil {
+		return 0
+	}
+	return changeTime.UnixNano()
 }
 
 func (s *Store) requestRecordSave() { channels.Notify(s.record.saveSignal) }
@@ -126,7 +142,7 @@ func (s *Store) saveRecordLocked(isClosed bool) {
 	s.record.isSaving.Store(s.record.hasUnsavedShards.Load())
 	defer s.record.isSaving.Store(false)
 	hasUnsavedShards := s.record.isSaving.Load() && s.record.hasUnsavedShards.Swap(false)
-	record := restartRecord{horizon: time.Now().UnixNano(), isClosed: isClosed, suspectShards: s.listSuspectShards()}
+	record := restartRecord{horizon: time.Now().UnixNano(), directoryTime: s.getDirectoryTime(), isClosed: isClosed, suspectShards: s.listSuspectShards()}
 	if !isClosed {
 		record.horizon += int64(horizonLead)
 	}

@@ -1,7 +1,10 @@
 package shardstore_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -176,5 +179,36 @@ func TestRestartReadsOneHeaderPerShard(t *testing.T) {
 		}
 		require.Empty(t, r.ListUnverifiedRanges())
 		require.EqualValues(t, shardCount, readCount.Load(), "blockCount %d", blockCount)
+	}
+}
+
+// A copy from a running node can have torn files, all of which are older than the horizon of the record that is copied last.
+func TestCopiedDirectoryRequiresAllShards(t *testing.T) {
+	options := lateFoldOptions
+	options.LastWriteCheckSize = 1
+	openStore := func(directory *disk.Directory) *shardstore.Store {
+		store, err := shardstore.Open(directory, "shards", options)
+		require.NoError(t, err)
+		return store
+	}
+	originalPath, copyPath := t.TempDir(), t.TempDir()
+	original, err := disk.OpenDirectory(originalPath)
+	require.NoError(t, err)
+	store := openStore(original)
+	history := shardtest.NewHistory(testKey, testLayout, 1)
+	history.Commit(wideBlockCount)
+	require.NoError(t, history.WriteBatch(store, 0))
+	require.NoError(t, store.FoldAll())
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(originalPath)))
+	require.NoError(t, store.Close())
+	record, err := os.ReadFile(filepath.Join(originalPath, restartRecordPath))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(copyPath, restartRecordPath), record, 0o600))
+	copied, err := disk.OpenDirectory(copyPath)
+	require.NoError(t, err)
+	for directory, expectedCount := range map[*disk.Directory]int{original: 0, copied: 1} {
+		store := openStore(directory)
+		require.Len(t, store.ListUnverifiedRanges(), expectedCount)
+		require.NoError(t, errors.Join(store.Close(), directory.Close()))
 	}
 }
