@@ -196,7 +196,7 @@ func TestOutageMovesNothingAndRestartsTheTimeouts(t *testing.T) {
 		for id := range placement.NodeID(5) {
 			f.bootIDs[id+1] = 1
 		}
-		f.runFor(servertiming.DefaultPromoteTimeout - time.Second)
+		f.runFor(servertiming.DefaultLostTimeout - time.Second)
 		if groups := f.getMap().CreateUpdate(version).Groups; len(groups) > 0 || f.getMap().GetNode(6).State != placement.NodeActive {
 			t.Fatalf("%d groups changed, and node 6 is %+v", len(groups), f.getMap().GetNode(6))
 		}
