@@ -72,6 +72,19 @@ With the Zipf keys of `fleet` (exponent 0.99), half of the size left 0.33 block 
 
 The model test found no fault in the store. Of eight checks that were removed one at a time, it noticed seven within 300 seeds. The eighth, and the two that took 40 seeds or more, have tests of their own.
 
-The customer's workload still misses its p99 with a warm cache: its retention job holds the write lock for 0.5 s, and its commit logs whole pages, because the encoder compares only with blocks in memory.
+## The retention job
+
+The customer's workload misses its p99 of 15 ms with a warm cache, because its retention job holds the write lock.
+`fleet run customer --databases 1 --rows 200000 --memory-budget-mib 6 --round-trip 2ms --cache-size-mib 1024 --warm-cache`, on tmpfs at a load average of 90 to 150, with two or three jobs in each run:
+
+| | Mean of a job, ms | Misses in memory for each commit | Network bytes for each commit |
+|---|---|---|---|
+| As above | 298 | 7.0 | 38,300 |
+| `run_ahead=0` | 233 | 9.9 | 53,500 |
+| 64 MiB of memory, and 16 MB for SQLite's cache | 139 | 2.0 | 7,400 |
+| Without jobs | | 4.7 | 9,000 |
+
+The nodes serve at most 0.03 blocks for each commit, and run-ahead makes no clear difference. A job has thousands of serial hits, and sends the nodes about 30 MB.
+The likely cause of that is that its pages exceed the memory, and the encoder logs a block whole unless the memory has it. Comparing with the disk cache's copy is not built.
 
 The circular log and its measurements are in this page at commit bec7f3cd.
