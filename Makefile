@@ -52,7 +52,7 @@ test-interfaces:
 fault-check:
 	go test -count=1 -timeout 0 -v ./test/fault -run 'Test(Promises|Streams)UnderFaults' $(FAULT_FLAGS)
 
-# For machines without Go; see docs/guarantees.md.
+# For machines without Go; see docs/testing.md.
 fault-check-programs: build
 	go build -o $(BIN_DIRECTORY)/faultcheck ./test/fault/faultcheck
 	go test -c -o $(BIN_DIRECTORY)/fault.test ./test/fault
