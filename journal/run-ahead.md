@@ -67,4 +67,5 @@ Cache misses, each a round trip that the statement waits for. The large statemen
 - An update of an indexed expression, or a delete in such a WITHOUT ROWID table, still starts that search. It wastes its passes, and backs off. The lookups omit cascades and partial indexes.
 - A Go program that uses ncruces/go-sqlite3 itself shares that package's `AutoExtension` and `ConfigLog` with the shadows.
 - The workload `index` of `fleet` makes its key with `randomblob()`, so that miss stays under the lock.
+- `BEGIN IMMEDIATE` hides the later statements, so an insert and an update keep 2.3 of their 3.2 misses under the lock. Reading their rows before `BEGIN` is still 3 to 4 times as fast, because that query gains too.
 - `PRAGMA integrity_check` is not run. The prototype gained nothing for it.
