@@ -172,6 +172,12 @@ func TestPassEndsAndHasNoEffect(t *testing.T) {
 		runSinglePass(pool, newModelCache(content), Statement{SQL: sql, IsWrite: true})
 		assert.Equal(t, []uint32{1}, runSinglePass(pool, newModelCache(content), Statement{SQL: "SELECT * FROM item LIMIT 1"}).missingPages, "after %s", sql)
 	}
+	// The shadow must be freed although its first statement fails to close, for lack of memory.
+	const sql = "SELECT hex(zeroblob(?))"
+	for _, statement := range []Statement{{SQL: sql}, {SQL: "SELECT 1"}, {SQL: sql, ExpandedSQL: "SELECT hex(zeroblob(100000000))"}} {
+		runSinglePass(pool, newModelCache(content), statement)
+	}
+	assert.Zero(t, countIdleShadows(pool))
 	_, err := os.Stat(path)
 	assert.ErrorIs(t, err, os.ErrNotExist)
 	assert.False(t, isSupported("/* SELECT */ PRAGMA optimize"))

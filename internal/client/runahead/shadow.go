@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -196,25 +196,21 @@ func (s *shadow) defineMissingName(err error) (isDefined bool) {
 	}) == nil
 }
 
-// close frees the memory in any state. After a panic inside SQLite, Close calls SQLite no more.
-func (s *shadow) close() (err error) {
+// close frees the memory in any state. A Close panics for a lack of memory, and after a panic inside SQLite the connection's calls SQLite no more.
+func (s *shadow) close() error {
 	if s.connection == nil {
 		return nil
 	}
-	if err := s.closeConnection(); err == nil {
+	for _, statement := range slices.Collect(s.connection.Stmts()) {
+		_ = closeSafely(statement) // The error is that of its last step.
+	}
+	if closeSafely(s.connection) == nil {
 		return nil
 	}
-	defer panics.Capture(&err)
-	if err := s.connection.Close(); err != nil {
-		return fmt.Errorf("close a shadow connection: %w", err)
-	}
-	return nil
+	return closeSafely(s.connection)
 }
 
-func (s *shadow) closeConnection() (err error) {
+func closeSafely(closer io.Closer) (err error) {
 	defer panics.Capture(&err)
-	for _, statement := range slices.Collect(s.connection.Stmts()) {
-		_ = statement.Close() // The error is that of its last step.
-	}
-	return s.connection.Close()
+	return closer.Close()
 }
