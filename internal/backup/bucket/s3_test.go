@@ -159,6 +159,60 @@ func TestCompressedAndWholeResponsesAreAccepted(t *testing.T) {
 	}, checkAllReads)
 }
 
+// RFC 9110, section 15.3.7, lets a server send another range than the requested one.
+func TestOtherRangeThanRequestedIsNoDamage(t *testing.T) {
+	replaceRange := func(shift, maxSize int, completeLength string) gateway {
+		return func(request *http.Request, response *http.Response, body []byte) []byte {
+			if request.URL.Query().Has("list-type") || response.StatusCode >= http.StatusMultipleChoices {
+				return body
+			}
+			var first int
+			_, _ = fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-", &first)
+			first = min(max(first+shift, 0), len(testContent)-1)
+			end := min(first+maxSize, len(testContent))
+			response.StatusCode = http.StatusPartialContent
+			response.Header.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%s", first, end-1, completeLength))
+			return []byte(testContent[first:end])
+		}
+	}
+	for _, completeLength := range []string{fmt.Sprint(len(testContent)), "*"} {
+		for _, c := range []struct{ shift, maxSize int }{{0, 1}, {0, 3}, {-1, 3}, {-2, 100}} {
+			runWithGateway(t, replaceRange(c.shift, c.maxSize, completeLength), checkAllReads)
+		}
+		for _, shift := range []int{1, -2} { // These ranges lack the first requested byte.
+			hasFailed := false
+			runWithGateway(t, func(request *http.Request, response *http.Response, body []byte) []byte {
+				if hasFailed || request.Header.Get("Range") == "" {
+					return body
+				}
+				hasFailed = true
+				return replaceRange(shift, 2, completeLength)(request, response, body)
+			}, checkAllReads)
+		}
+	}
+}
+
+// The server ignores ranges, so the request that confirms the end of a download can be cut too.
+func TestTwoCutDownloadsAreNoDamage(t *testing.T) {
+	for _, sizes := range [][]int{{4, 0}, {4, 3}, {1, 0}} {
+		for _, c := range []struct{ offset, size int64 }{{0, wholeObject}, {2, 8}} {
+			remainingSizes := sizes
+			runWithGateway(t, func(_ *http.Request, response *http.Response, _ []byte) []byte {
+				response.StatusCode, response.Header = http.StatusOK, http.Header{"Last-Modified": {time.Now().UTC().Format(http.TimeFormat)}}
+				size := len(testContent)
+				if len(remainingSizes) > 0 {
+					size, remainingSizes = remainingSizes[0], remainingSizes[1:]
+				}
+				return []byte(testContent[:size])
+			}, func(t *testing.T, objects Bucket) {
+				content, err := objects.ReadRange(t.Context(), "series/a/0", c.offset, c.size)
+				require.NoError(t, err)
+				require.Equal(t, testContent[c.offset:], string(content))
+			})
+		}
+	}
+}
+
 func TestOutageOfSomeSecondsFailsNoOperation(t *testing.T) {
 	for _, status := range []int{http.StatusServiceUnavailable, http.StatusTooManyRequests, http.StatusInternalServerError} {
 		var endTime time.Time

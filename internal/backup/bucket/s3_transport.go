@@ -30,8 +30,10 @@ type responseBody struct {
 	io.ReadCloser
 	// content is decoded, and is cut after MaxObjectSize+1 bytes.
 	content []byte
-	// isPartial says that content is the requested range. A server may send the whole object instead.
+	// isPartial says that content starts at the requested offset. A server may send the whole object instead.
 	isPartial bool
+	// reachesEnd says that Content-Range shows no byte of the object after content.
+	reachesEnd bool
 	// hasDeclaredSize says that a header confirms the size. Otherwise a failure of the connection can look like the end of the body.
 	hasDeclaredSize bool
 }
@@ -77,15 +79,31 @@ func readResponseBody(response *http.Response) (*responseBody, error) {
 	if err != nil {
 		return nil, err
 	}
-	var first, last int
-	if _, err := fmt.Sscanf(response.Header.Get("Content-Range"), "bytes %d-%d/", &first, &last); err == nil && response.StatusCode < http.StatusMultipleChoices {
-		if len(body.content) != last-first+1 {
-			return nil, fmt.Errorf("it has %d bytes, expected the %d of its Content-Range", len(body.content), last-first+1)
+	if response.StatusCode < http.StatusMultipleChoices {
+		if err := body.applyContentRange(response.Header.Get("Content-Range"), response.Request.Header.Get("Range")); err != nil {
+			return nil, err
 		}
-		body.isPartial, body.hasDeclaredSize = true, true
 	}
 	body.ReadCloser = io.NopCloser(bytes.NewReader(body.content))
 	return body, nil
+}
+
+// applyContentRange removes the bytes before the requested offset. A server may send another range than requestedRange, which is empty for the offset 0.
+func (b *responseBody) applyContentRange(contentRange, requestedRange string) error {
+	var first, last, objectSize, offset int
+	// The size of the object can be "*".
+	if fieldCount, _ := fmt.Sscanf(contentRange, "bytes %d-%d/%d", &first, &last, &objectSize); fieldCount < 2 {
+		return nil
+	}
+	_, _ = fmt.Sscanf(requestedRange, "bytes=%d-", &offset)
+	b.isPartial, b.hasDeclaredSize, b.reachesEnd = true, true, last+1 == objectSize
+	if first < 0 || len(b.content) != last-first+1 {
+		return fmt.Errorf("it has %d bytes, expected the %d of its Content-Range", len(b.content), last-first+1)
+	} else if offset < first || offset > last && !b.reachesEnd {
+		return fmt.Errorf("its Content-Range is %q, expected one with byte %d", contentRange, offset)
+	}
+	b.content = b.content[min(offset-first, len(b.content)):]
+	return nil
 }
 
 // decodeContent reverses one Content-Encoding, which a proxy may apply although the request has asked for none.
