@@ -21,6 +21,9 @@
 // state.connections has the iterators of writes that have started, for each database. For exec(),
 // the native object of a better-sqlite3 database is a key too. An entry's hasConsumer says that a
 // loop or a method will end its iterator. state.isInCheck exempts the check's own statements.
+// callFunction returns undefined if its query fails, as under an authorizer, which refuses nothing.
+// A statement's own entry does not count when it runs again, because that resets it. An iterator's
+// first next() follows that reset, so it passes no owner, and SQLite's answer clears the entry.
 #define SCRIPT_PROLOGUE                                                                            \
     "if (!globalThis[" STATE_KEY "]) {"                                                            \
     "  const value = { prototypes: new WeakSet(), connections: new WeakMap() };"                   \
@@ -35,7 +38,7 @@
     "const callFunction = (database, call, ...values) => {"                                        \
     "  state.isInCheck = true;"                                                                    \
     "  try { return Object.values(database.prepare('SELECT ' + call).all(...values)[0])[0]; }"     \
-    "  catch (error) { if (!/no such function|not open/.test(error.message)) throw error; }"       \
+    "  catch { return undefined; }"                                                                \
     "  finally { state.isInCheck = false; }"                                                       \
     "};"                                                                                           \
     "const checkWrite = ({ database, iterators }, owner, sql) => {"                                \
@@ -97,7 +100,7 @@
     "  let isWrite;"                                                                               \
     "  wrapMethod(iterator, 'next', (original) => function () {"                                   \
     "    if (isWrite === undefined) {"                                                             \
-    "      try { checkCall(database, owner, () => sql); }"                                         \
+    "      try { checkCall(database, null, () => sql); }"                                          \
     "      catch (error) { this.return(); throw error; }"                                          \
     "      isWrite = !entry.hasConsumer && !!callFunction(database, 'picket_is_write(?)', sql);"   \
     "      if (isWrite) entry.owner = new WeakRef(owner);"                                         \

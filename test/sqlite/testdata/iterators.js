@@ -140,6 +140,22 @@ function checkOtherIterators() {
     take.all();
     insert.run();
     expectStored(0, 1, "after another execution");
+
+    resetTables();
+    const update = database.prepare("UPDATE job SET id = id + 1 RETURNING id");
+    update.iterate().next();
+    for (const row of update.iterate()) writeRow(row);
+    expectStored(2, 2, "in a loop that has ended an earlier iterator");
+  }
+
+  // The authorizer denies the queries of the extension, and none of the program.
+  if (database.setAuthorizer) {
+    const { SQLITE_FUNCTION, SQLITE_DENY, SQLITE_OK } = require(moduleName).constants;
+    resetTables();
+    database.setAuthorizer((action) => (action === SQLITE_FUNCTION ? SQLITE_DENY : SQLITE_OK));
+    for (const jobs = database.prepare(TAKE).iterate(); !jobs.next().done; );
+    database.setAuthorizer(null);
+    expectStored(0, 0, "under an authorizer");
   }
 }
 
