@@ -35,6 +35,9 @@ A loop over `next()` that writes is still refused. At its first write it cannot 
 
 Two first attempts failed. The check's own query went through the wrappers, and recursed. And the flag for a retained lock was taken by the event of FTS5's statement within the failed commit, so it now lasts while another statement is executing.
 
+A model's comparison with local files then found three more refusals of safe statements. A loop kept the entry of its statement's earlier iterator, and SQLite confirmed the loop's own write for it. An authorizer's denial of the check's query reached the program.
+And Java refused a write with `RETURNING` beside unread rows, on the wrong assumption that a local file gives `SQLITE_BUSY` for it.
+
 ## Cost
 
 These are times relative to a process without the extension, whose database is a local file in WAL mode. The three processes ran on one core in turns of 200 statements, and each figure is the median of 100 such ratios. The machine had a load of 200 on 32 cores.
@@ -55,7 +58,7 @@ It matched prefixes, so it missed the name in `ROLLBACK TRANSACTION name TO save
 
 ## What still departs from the rule
 
-- Python's `execute` runs a write with rows to its end, which commits earlier than a local file does. Without that, the commit would be in a destructor that cannot raise. Beside a cursor that it cannot finish, it refuses a write by rolling that write back, together with that of a dropped blob, which `commit()` then reports.
+- Python's `execute` runs a write with rows to its end, which commits earlier than a local file does. If a loop over those rows then rolls back, as with `INSERT OR ROLLBACK`, a local file stores nothing, and Picket keeps that write and the loop's earlier ones. Without that, the commit would be in a destructor that cannot raise. Beside a cursor that it cannot finish, it refuses a write by rolling that write back, together with that of a dropped blob, which `commit()` then reports.
 - `locking_mode.c`, `counters.c` and `pager.c` change fields of the `Pager`, and `trace_hook.c` restores the application's trace callback in place. The lease and group commit depend on them.
 - With `group_commit=1`, or while connections wait for a lock, the VFS visits the prepared statements once or a few times for each transaction. SQLite has no public count of the running ones.
 - An addon that is loaded with `process.dlopen` has no prototypes that the extension can reach, so it has lost the refusal, and the release of a retained lock.

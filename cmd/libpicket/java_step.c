@@ -37,8 +37,9 @@ static wrapped_class *find_wrapped_class(jni_interface environment, void *databa
 
 // In autocommit mode, a write with unread rows makes the connector's own COMMIT fail, and later
 // writes would join the transaction that this leaves open. So its BEGIN is refused, which it
-// ignores, and another write gets the SQLITE_BUSY of that COMMIT before it has run. The
-// thread's flag says that the previous step was beside such a write.
+// ignores, and a write without rows gets the SQLITE_BUSY of that COMMIT before it has run. No such
+// COMMIT follows a ResultSet. The thread's flag says that the previous step was beside such a
+// write.
 static int check_unfinished_write(const abi_function *slots, void *statement) {
     abi_routines sqlite = {ABI_ROUTINES(LOAD_FIELD)};
     sqlite3 *connection = picket_get_connection(slots, statement);
@@ -52,7 +53,8 @@ static int check_unfinished_write(const abi_function *slots, void *statement) {
     if (picket_classify_statement(sqlite.sql(statement)) == STATEMENT_BEGIN) {
         return was_beside_write && picket_is_ensuring_autocommit() ? ABI_ERROR : ABI_OK;
     }
-    return sqlite.stmt_readonly(statement) ? ABI_OK : ABI_BUSY;
+    return sqlite.stmt_readonly(statement) || sqlite.column_name(statement, 0) != NULL ? ABI_OK
+                                                                                       : ABI_BUSY;
 }
 
 // The method is synchronized, as are all others that use the connection.

@@ -119,12 +119,14 @@ public class Outages {
                     rows.next();
                     statement.execute("SELECT 1 WHERE 0");
                     expectFailure(() -> statement.execute("INSERT INTO item(value) VALUES ('refused')"));
-                    expectFailure(() -> statement.execute("INSERT INTO item(value) VALUES ('refused') RETURNING id"));
+                    try (var nestedRows = statement.executeQuery("INSERT INTO item(value) VALUES ('returned') RETURNING id")) {
+                        while (nestedRows.next()) {}
+                    }
                     if (readsAllRows) {
                         rows.next();
                     }
                 }
-                deleteItems(other, "returned", 1);
+                deleteItems(other, "returned", 2);
                 checkAutocommitWrite(pool, other);
             }
         }
