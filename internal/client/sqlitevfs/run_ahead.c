@@ -11,6 +11,11 @@
 enum { OCCASION_VISIT_COUNT = 16, USEFUL_VISIT_COUNT = 1024, MAX_SAVED_VISIT_COUNT = 1 << 16 };
 enum { CONTENDED_TRANSACTION_COUNT = 1024 };
 enum { MAX_TEXT_SIZE = MAX_PAGE_SIZE }; // The payload of a call to the agent.
+// sqlite3_expanded_sql formats each byte of a bound value, even beyond MAX_TEXT_SIZE. A statement's
+// memory includes those that SQLite has copied, so a larger statement is never expanded.
+enum { MAX_STATEMENT_MEMORY_SIZE = 1 << 20 };
+// A skip count that also applies to long executions, which would repeat the expansion.
+enum { OVERSIZED_SKIP_COUNT = MAX_SKIP_COUNT + 1 };
 
 static void pay_for_visits(picket_run_ahead *state, int visit_count) {
     state->search_debt = MAX(state->search_debt - visit_count, -MAX_SAVED_VISIT_COUNT);
@@ -58,19 +63,23 @@ static statement_hashes compute_hashes(const char *sql) {
     return hashes;
 }
 
-// Returns the engine's skip count. offset is 0 before the lock.
+// Returns the engine's skip count, or OVERSIZED_SKIP_COUNT. offset is 0 before the lock.
 static int send_statement(picket_file *file, sqlite3_stmt *statement, uint32_t shape,
                           int64_t offset) {
     const abi_routines *sqlite = &file->vfs->sqlite;
     const char *sql = sqlite->sql(statement);
-    char *expanded =
-        sqlite->bind_parameter_count(statement) > 0 ? sqlite->expanded_sql(statement) : NULL;
+    bool has_parameters = sqlite->bind_parameter_count(statement) > 0;
+    if (has_parameters &&
+        sqlite->stmt_status(statement, ABI_STMTSTATUS_MEMUSED, false) > MAX_STATEMENT_MEMORY_SIZE) {
+        return OVERSIZED_SKIP_COUNT;
+    }
+    char *expanded = has_parameters ? sqlite->expanded_sql(statement) : NULL;
     // During a nested statement, the result is sql as a comment.
     bool has_values =
         expanded != NULL && (strncmp(expanded, "-- ", 3) != 0 || strncmp(expanded, sql, 6) == 0);
     size_t sql_size = strlen(sql) + 1, size = sql_size + (has_values ? strlen(expanded) : 0);
     char *payload = size <= MAX_TEXT_SIZE ? malloc(size) : NULL;
-    abi_int64 skip_count = MAX_SKIP_COUNT;
+    abi_int64 skip_count = payload != NULL ? MAX_SKIP_COUNT : OVERSIZED_SKIP_COUNT;
     if (payload != NULL) {
         memcpy(payload, sql, sql_size);
         memcpy(payload + sql_size, has_values ? expanded : "", size - sql_size);
@@ -98,7 +107,7 @@ static bool offer_statement(picket_file *file, sqlite3_stmt *statement, uint32_t
     __auto_type slot = &file->run_ahead.shapes[(shape >> 24) % SHAPE_SLOT_COUNT];
     // A shape with passes needs no slot, and leaves it to one that is skipped.
     bool has_slot = slot->tag == (uint16_t)shape;
-    if (has_slot && slot->skip_count > 0 && !is_forced) {
+    if (has_slot && slot->skip_count > 0 && (!is_forced || slot->is_oversized)) {
         slot->skip_count--;
         return false;
     }
@@ -106,6 +115,7 @@ static bool offer_statement(picket_file *file, sqlite3_stmt *statement, uint32_t
     if (has_slot || skip_count > 0) {
         slot->tag = shape;
         slot->skip_count = skip_count;
+        slot->is_oversized = skip_count == OVERSIZED_SKIP_COUNT;
     }
     pay_for_visits(&file->run_ahead, skip_count == 0 ? USEFUL_VISIT_COUNT : 0);
     return skip_count == 0;

@@ -22,7 +22,7 @@ typedef struct {
     uint32_t writer_grant_count;
     bool has_run_before_lock; // Until the end of the write lock, so that a retry needs no pass.
     struct {
-        uint16_t tag, skip_count;
+        uint16_t tag, skip_count : 15, is_oversized : 1;
     } shapes[SHAPE_SLOT_COUNT];
 } picket_run_ahead;
 
