@@ -68,4 +68,5 @@ Cache misses, each a round trip that the statement waits for. The large statemen
 - A Go program that uses ncruces/go-sqlite3 itself shares that package's `AutoExtension` and `ConfigLog` with the shadows.
 - The workload `index` of `fleet` makes its key with `randomblob()`, so that miss stays under the lock.
 - `BEGIN IMMEDIATE` hides the later statements, so an insert and an update keep 2.3 of their 3.2 misses under the lock. Reading their rows before `BEGIN` is still 3 to 4 times as fast, because that query gains too.
+- Only `sqlite3_expanded_sql` shows bound values, and it formats each byte: an update with a blob of 40 MB took 3.3 s of CPU time instead of 0.1 s. `SQLITE_STMTSTATUS_MEMUSED` now reveals a copied value first. It omits one that is bound with `SQLITE_STATIC`.
 - `PRAGMA integrity_check` is not run. The prototype gained nothing for it.
