@@ -25,15 +25,15 @@ const (
 	evictionGoal = 0.9
 )
 
-// nodeMemory limits the memory of the nodes of a local cluster. A field of 0 sets no limit.
+// nodeMemory limits the memory of the nodes on this machine. A field of 0 sets no limit.
 type nodeMemory struct {
 	writeBufferMiB, pageCachePercent float64
 }
 
 func addNodeMemoryFlags(flags *pflag.FlagSet) *nodeMemory {
 	m := &nodeMemory{}
-	flags.Float64Var(&m.writeBufferMiB, "write-buffer-mib", 0, "write_buffer_mib of each node of fleet run (default Picket's)")
-	flags.Float64Var(&m.pageCachePercent, "page-cache-percent", 0, "keep at most this `percentage` of each node's shard files in its read cache and the page cache together during fleet run (default all)")
+	flags.Float64Var(&m.writeBufferMiB, "write-buffer-mib", 0, "write_buffer_mib of each node (default Picket's)")
+	flags.Float64Var(&m.pageCachePercent, "page-cache-percent", 0, "keep at most this `percentage` of each node's shard files in its read cache and the page cache together (default all)")
 	return m
 }
 
@@ -58,12 +58,20 @@ func (m *nodeMemory) runWithLimits(ctx context.Context, b *build, c *cluster, ac
 	return errors.Join(err, evictions.Wait())
 }
 
+// setWriteBuffer takes effect at the node's next start.
+func (m *nodeMemory) setWriteBuffer(configPath string) error {
+	if m.writeBufferMiB == 0 {
+		return nil
+	}
+	return setConfigField(configPath, "write_buffer_mib", m.writeBufferMiB)
+}
+
 func (m *nodeMemory) restartWithWriteBuffer(ctx context.Context, b *build, c *cluster, indexes []int) error {
 	if err := b.runClusterCommand(ctx, c, "down"); err != nil {
 		return err
 	}
 	for _, index := range indexes {
-		if err := setConfigField(c.getNodePath(index, ".json"), "write_buffer_mib", m.writeBufferMiB); err != nil {
+		if err := m.setWriteBuffer(c.getNodePath(index, ".json")); err != nil {
 			return err
 		}
 	}

@@ -39,9 +39,17 @@ func (s *storageMachine) setUp(ctx context.Context) {
 			added := &server{name: name, path: s.flags.build.getPath("picket"), arguments: []string{string(serverRole), "--config", s.cluster.directory.GetConfigPath(name)}}
 			if s.servers = append(s.servers, added); serverRole == transport.RoleNode {
 				s.nodes[index] = added
+				s.limitNodeMemory(ctx, s.cluster.getNodePath(index, ".json"))
 			}
 			s.startServer(ctx, added)
 		}
+	}
+}
+
+func (s *storageMachine) limitNodeMemory(ctx context.Context, configPath string) {
+	limits := s.flags.nodeMemory
+	if s.reportProblem("set the write buffer", limits.setWriteBuffer(configPath)); limits.pageCachePercent > 0 {
+		s.background.Go(func() { s.reportProblem("limit the page cache", limits.limitPageCache(ctx, configPath)) })
 	}
 }
 
