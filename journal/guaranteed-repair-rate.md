@@ -67,3 +67,14 @@ The slow node's repair also asks for blocks while the abandoned batch still coun
 
 **Not changed.** A node that is slower than the load must either fall behind or slow the load. Waiting for it would let one slow machine of 120 throttle the checkpoints, and then the commits, of a fifth of the databases.
 Waiting only in batches of several parts, for a replica that keeps answering, is the next thing to try. It needs a measurement beside a slow disk.
+
+## On an idle machine with one disk
+
+`fleet run large --databases 48 --processes 4 --rows 230000 --memory-budget-mib 12 --rate 100 --warmup 3s --duration 10s --timeline 1s --fault wipe`, three alternating runs on an idle VM with 32 cores. Five nodes share its disk, and about 1.5 GB are missing.
+
+| | Three copies after | p99 of the 10 s before, ms | p99 of the 10 s with the wipe, ms |
+|---|---|---|---|
+| Release 0.3.1 | Not within the run | 6.9-10.3 | 9.0-10.5 |
+| The guaranteed rate | 3.6-3.9 s | 8.2-9.2 | **394-505** |
+
+The commits fell behind for about three seconds. So the guarantee misses the target of twice the p99 by far where nodes share a disk. [Separate machines](separate-machines-0.4.md) show the case of a disk for each node.

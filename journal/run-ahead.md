@@ -44,6 +44,23 @@ Cache misses, each a round trip that the statement waits for. The large statemen
 | A cursor that is abandoned after one row | 8, and 8 pages | 4, and 63 pages |
 | Rows of a temporary table, or uncommitted ones | 269; 200 | 269; 209 |
 
+### On an idle machine
+
+An idle VM with 32 AMD EPYC cores, whose host was busy in some runs. `fleet run uncached-index --warmup 8s --duration 6s`, medians (ranges) of three alternating runs:
+
+| | Commits/s | p99, ms | Misses | Storage CPU, µs | Client CPU, µs |
+|---|---|---|---|---|---|
+| Release 0.3.1 | 10,990 (10,990-11,150) | 82 (47-85) | 1.55 | 513 (446-539) | 637 (593-681) |
+| `run_ahead=0` | 12,960 (12,830-14,010) | 68 (63-75) | 1.56 | 426 (417-456) | 595 (547-618) |
+| Default | 12,010 (11,690-13,030) | 58 (46-60) | 1.17 | 449 (403-465) | **914 (888-926)** |
+
+An earlier single pair had 8,240 commits/s against 15,370, which did not repeat. With `--round-trip 2ms` and one connection for each of four databases, a single pair had 502 commits/s at 1,712 µs against 451 at 985.
+
+**Wrong guess: that a pass costs 24 µs.** That holds in a loop. In a profile of 12 databases on a loaded machine, the pass itself took about 135 µs, probably because the processor's caches are cold.
+Another 200 µs went elsewhere: the statement makes a further call, its miss leaves the path that needs no goroutine, and the process switches context 3.4 times more often.
+The backoff counts only the pass. It also takes a miss's whole latency as the saving, although in this closed loop most of that is queueing in the nodes, which parallel misses do not shorten.
+To try: start the pass from the dispatcher beside the asynchronous read, and judge small statements by the latency without queueing. A plain minimum would be wrong beside a partly warm disk cache.
+
 ## Decisions
 
 - **The pass runs beside the read of the missed page.** That read keeps its path, errors and timeouts, and a useless pass delays it by one miss at most.
