@@ -151,9 +151,10 @@ func TestDefaultOpenEndsAlthoughOthersKeepWaiting(t *testing.T) {
 	require.Equal(t, sqlite3.ErrBusy, getCode(err))
 }
 
+// Promoted standbys would let the checkpoint of the close succeed.
 func TestFailedCloseIsAnIOError(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	cluster := startCluster(t, "--promote-timeout", "15s")
 	pool := openPool(t, cluster, "orders")
 	_, err := pool.Exec(createItems)
 	require.NoError(t, err)

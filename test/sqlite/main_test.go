@@ -35,9 +35,9 @@ func TestMain(m *testing.M) {
 }
 
 // startCluster uses a short lease, because tests wait for those of killed processes.
-func startCluster(t testing.TB) *harness.Cluster {
+func startCluster(t testing.TB, flags ...string) *harness.Cluster {
 	t.Helper()
-	return harness.StartCluster(t, "--monitors", "1", "--lease", "3s")
+	return harness.StartCluster(t, append([]string{"--monitors", "1", "--lease", "3s"}, flags...)...)
 }
 
 // openPool opens database, a name with optional parameters, in this process.
