@@ -14,6 +14,7 @@ Each page records one decision or bug: the problem, the options, the measurement
 - [The backup's log: how owners find the service, and how a restore stays exact](log-backup.md)
 - [Baseline](baseline.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The disk cache, run-ahead and rebuilds on 42 machines](separate-machines-0.4.md)
 - [One tool for every load shape](benchmark-shapes.md)
 - [Checkpoint interval against takeover time](checkpoint-interval.md)
 - [The client's cache, read-ahead and memory budget](client-cache.md)

@@ -86,7 +86,7 @@ func TestRebuildRateOmitsLostNodesAndTheLostTimeout(t *testing.T) {
 	require.NoError(t, err)
 	record := &machineRecord{Seconds: make([]secondRecord, p.getEnd()), Phases: make([]phaseRecord, 1)}
 	record.Seconds[5].CopiedSize, record.Seconds[7].CopiedSize = 500e6, 700e6
-	expected := result{Measure: "Rebuild per remaining node", Value: "100 MB/s for 3 s", Target: "120 MB/s", Verdict: "MISSED"}
+	expected := result{Measure: "Rebuild per remaining node", Value: "100 MB/s for 3 s", Target: "145 MB/s", Verdict: "MISSED"}
 	require.Contains(t, (&run{plan: p, records: []*machineRecord{record}}).evaluatePhase(0, 0), expected)
 }
 

@@ -19,7 +19,7 @@ const (
 	maxStolenShare = 0.1
 
 	// minRebuildRate is in bytes per second and node.
-	minRebuildRate = 120e6
+	minRebuildRate = 145e6
 
 	maxStartSeconds       = 15
 	maxFirstCommitSeconds = 12

@@ -309,6 +309,7 @@ func (r *run) computeCommitTimes(merged *phaseReport, during window) *commitTime
 		NodeRead:        computeMeanMilliseconds("request", `{operation="read_blocks"}`), DiskRead: divide(storage["disk_read_ms"], storage["disk_reads"]),
 		NodeAppend: computeMeanMilliseconds("request", `{operation="append"}`), Flush: computeMeanMilliseconds("flush", ""),
 	}
-	times.Limit = times.MedianRoundTrip + times.Flush + min(times.Waits.MissCount, 1)*(times.MedianRoundTrip+times.DiskRead)
+	// A miss that the disk cache serves reaches no node.
+	times.Limit = times.MedianRoundTrip + times.Flush + min(times.Waits.MissCount, merged.Cost.ReadCount, 1)*(times.MedianRoundTrip+times.DiskRead)
 	return times
 }

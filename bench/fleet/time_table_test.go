@@ -31,7 +31,7 @@ func createClosedLoopRun(t *testing.T) *run {
 		}
 		r.records = append(r.records, record)
 	}
-	r.records[0].Phases[0].Usage.Nodes = []bench.NodeUsage{{Increases: bench.Counters{"flush_duration_seconds_sum": 1, "flush_duration_seconds_count": 1000}}}
+	r.records[0].Phases[0].Usage.Nodes = []bench.NodeUsage{{Increases: bench.Counters{"flush_duration_seconds_sum": 1, "flush_duration_seconds_count": 1000, "shard_blocking_reads": 30_000}}}
 	r.records[1].Phases[0].Usage.Processes = []bench.ProcessResult{{Counters: bench.ClientCounters{CommitCount: 100, MissCount: 300}}}
 	return r
 }
@@ -47,6 +47,12 @@ func TestTimeTableFindsTheLimitAndTheSlowMachineOfAClosedLoop(t *testing.T) {
 	require.InDelta(t, 10, row.StoragePercent.Sending, 0.001)
 	require.Equal(t, "slower machines: 50% stolen, the others 0%", row.TailCause)
 	require.Contains(t, formatTimeTable(rows), "| loop | 625.0 ms | 2.5 s | 2.5 s | 10.0 s |")
+}
+
+func TestLimitOmitsMissesThatReachNoNode(t *testing.T) {
+	r := createClosedLoopRun(t)
+	delete(r.records[0].Phases[0].Usage.Nodes[0].Increases, "shard_blocking_reads")
+	require.InDelta(t, 3, r.createReport(0).Times[2].Commit.Limit, 0.001)
 }
 
 func TestTimeTableCountsAMachineThatStillCopiesAsUnfinished(t *testing.T) {
