@@ -21,7 +21,7 @@
 // state.connections has the iterators of writes that have started, for each database. For exec(),
 // the native object of a better-sqlite3 database is a key too. An entry's hasConsumer says that a
 // loop or a method will end its iterator. state.isInCheck exempts the check's own statements.
-// callFunction returns undefined if its query fails, as under an authorizer, which refuses nothing.
+// callFunction returns undefined if an authorizer denies its query, and that refuses nothing.
 // A statement's own entry does not count when it runs again, because that resets it. An iterator's
 // first next() follows that reset, so it passes no owner, and SQLite's answer clears the entry.
 #define SCRIPT_PROLOGUE                                                                            \
@@ -38,7 +38,9 @@
     "const callFunction = (database, call, ...values) => {"                                        \
     "  state.isInCheck = true;"                                                                    \
     "  try { return Object.values(database.prepare('SELECT ' + call).all(...values)[0])[0]; }"     \
-    "  catch { return undefined; }"                                                                \
+    "  catch (error) {"                                                                            \
+    "    if (!/no such function|not open|not authorized/.test(error.message)) throw error;"        \
+    "  }"                                                                                          \
     "  finally { state.isInCheck = false; }"                                                       \
     "};"                                                                                           \
     "const checkWrite = ({ database, iterators }, owner, sql) => {"                                \
